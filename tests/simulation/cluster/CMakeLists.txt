@@ -1,6 +1,6 @@
 # The production cluster on the simulated Environment.
 add_library(hexad_simulated_cluster STATIC
-  cluster_operator.cc configuration.cc durability_checker.cc history.cc random_scenario.cc
+  cluster_operator.cc configuration.cc distribution_checker.cc durability_checker.cc history.cc random_scenario.cc
   checked_volume.cc error_checker.cc shadow_log.cc simulated_cluster.cc workload.cc
   faults/data_faults.cc faults/disk_faults.cc faults/episodes.cc faults/fault_budget.cc faults/fault_context.cc
   faults/fault_schedule.cc faults/network_faults.cc faults/operator_faults.cc faults/process_faults.cc)
@@ -38,6 +38,8 @@ hexad_add_test(simulated_cluster_test
           failover_progress_test.cc
           repair_progress_test.cc
           log_only_base_test.cc
+          log_path_test.cc
+          log_recovery_test.cc
           membership_announcement_test.cc
           quorum_known_issues_test.cc volume_known_issues_test.cc
   LIBRARIES hexad_simulated_cluster)

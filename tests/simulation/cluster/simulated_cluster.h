@@ -16,15 +16,19 @@ namespace hexad::simulation {
 
 using Machines = std::vector<Machine*>;
 
+// The memberships that a recovery needs: those of the data segments, and last that of the log segment if it is in use.
+std::vector<pb::Membership> ListUsedMemberships(const metadata::VolumeView& view);
+
 // The production storage nodes, controllers and servers on simulated machines, with the workload in the servers.
-// Nodes are named "a0", "a1", "b0" and so on, by site. A process that exits aborts the simulation, unless AllowExit
-// has been called for it.
+// Nodes are named "a0", "a1", "b0" and so on, by site, and log nodes "log-a0" and so on. A process that exits aborts
+// the simulation, unless AllowExit has been called for it.
 class SimulatedCluster {
  public:
   // Starts every process.
   SimulatedCluster(uint64_t seed, const ClusterConfiguration& configuration);
 
   static std::string GetSiteName(size_t site_index) { return {static_cast<char>('a' + site_index)}; }
+  static bool IsLogNode(const Machine& machine) { return machine.name.starts_with("log-"); }
   static std::string GetAddress(const Machine& machine) { return machine.name + ":1"; }
 
   Simulator& GetSimulator() { return simulator_; }
@@ -34,12 +38,16 @@ class SimulatedCluster {
   metadata::ClusterStore& GetStore() { return store_; }
   metadata::VolumeView ReadVolume() { return store_.ReadVolume(0, kNoDeadline).value(); }
 
+  // Includes the log nodes.
   [[nodiscard]] const Machines& GetNodes() const { return nodes_; }
+  [[nodiscard]] Machines GetLogNodes() const;
   [[nodiscard]] const Machines& GetServers() const { return servers_; }
   [[nodiscard]] const Machines& GetControllers() const { return controllers_; }
   [[nodiscard]] const Machines& GetMachines() const { return machines_; }
   [[nodiscard]] Machines ListMachinesInSite(const std::string& site) const;
   [[nodiscard]] Machines ListNodesInSite(const std::string& site) const;
+  // True if the site of `node` has more nodes of its role than a segment has voters there.
+  [[nodiscard]] bool HasSpareNode(const Machine& node) const;
   [[nodiscard]] Machine& GetMachine(const std::string& name) const { return *machines_by_name_.at(name); }
   // The running server that etcd names as the writer, if it has that role.
   Machine* FindWriter();
