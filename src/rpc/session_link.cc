@@ -5,7 +5,7 @@
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
-#include "runtime/poll_delay.h"
+#include "runtime/polling_hints.h"
 #include "runtime/probe.h"
 #include "runtime/tcp_options.h"
 

@@ -19,7 +19,7 @@ hexad_add_library(runtime
     http.cc
     huge_pages.cc
     metrics.cc
-    poll_delay.cc
+    polling_hints.cc
     stack_switch.cc
     synchronization.cc
     system_environment.cc

@@ -11,7 +11,7 @@ hexad_add_library(volume
     failover/claim_throttle.cc
     failover/election.cc
     failover/fenced_copies.cc
-    failover/leadership_rounds.cc
+    failover/leadership_rounds.cc failover/probe_client.cc
     failover/lease_keeper.cc
     failover/log_tail.cc
     failover/missed_redo.cc

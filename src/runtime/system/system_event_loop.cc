@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "runtime/check.h"
-#include "runtime/poll_delay.h"
+#include "runtime/polling_hints.h"
 #include "runtime/spin_lock.h"
 #include "runtime/system/thread_start.h"
 
@@ -27,6 +27,8 @@ constexpr int kMaxSpinCredit = 8;
 constexpr int kMinCreditForSpinning = 4;
 // An idle period that was slept through includes this loop's wake-up and often its peer's, which spinning would avoid.
 constexpr int kSleepAllowanceFactor = 3;
+// After ExpectWork, the loop polls for this multiple of `max_spin_duration`. See journal/decisions/leadership.md.
+constexpr int kExpectedWorkSpinFactor = 8;
 
 }  // namespace
 
@@ -157,6 +159,10 @@ void SystemEventLoop::WaitForWork(TimePoint idle_start) {
     std::this_thread::sleep_for(end_time - idle_start);
     spin_credit_ = 0;
     PollDescriptors(0);
+    return;
+  }
+  if (const TimePoint end_time = GetWorkExpectationTime() + kExpectedWorkSpinFactor * max_spin_duration_;
+      end_time > idle_start && TrySpinUntil(end_time)) {
     return;
   }
   if (spin_credit_ >= kMinCreditForSpinning && TrySpinUntil(idle_start + max_spin_duration_)) {

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <utility>
+
 #include "absl/cleanup/cleanup.h"
 #include "protocol/storage.pb.h"
 #include "rpc/rpc_server.h"
+#include "runtime/fiber.h"
+#include "runtime/polling_hints.h"
 #include "storage/copy/copy_store.h"
 
 namespace hexad::storage {
@@ -15,6 +19,8 @@ class LeadershipService {
   void AddHandlers(RpcServer& server) {
     server.HandleCalls<pb::LeadershipProbe, pb::LeadershipReply>(
         [this](const pb::LeadershipProbe& request, pb::LeadershipReply& reply) {
+          const TimePoint now = GetTime();
+          if (std::exchange(last_probe_time_, now) > now - kMaxPolledInterval) ExpectWork(now);
           // The epoch in memory is never behind one that a reply to a fence has reported.
           reply.set_epoch(store_.GetEpochs().GetEpoch());
           reply.set_has_append_stream(append_stream_count_ > 0);
@@ -34,6 +40,7 @@ class LeadershipService {
  private:
   CopyStore& store_;
   size_t append_stream_count_ = 0;
+  TimePoint last_probe_time_ = TimePoint::min();
 };
 
 }  // namespace hexad::storage

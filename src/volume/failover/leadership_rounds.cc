@@ -5,6 +5,7 @@
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
+#include "runtime/polling_hints.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 #include "volume/writer/durability_tracker.h"
@@ -14,9 +15,9 @@ namespace {
 
 // Probes overlap, so that a read waits for little more than one round trip, but each costs four messages and wake-ups.
 constexpr size_t kMaxPendingProbeCount = 4;
-constexpr Duration kMinOverlapInterval = 250us;
-// Under write load the network is scarce, and a batch serves a read within a commit's latency anyway.
-constexpr Duration kMinIntervalBesideBatches = 2ms;
+constexpr Duration kMinOverlapInterval = 50us;
+// Under write load, a longer round trip shows a distant or busy network, so probes no longer overlap.
+constexpr Duration kMaxOverlappedRoundTripBesideBatches = 1ms;
 // A probe goes to the other voters too after two round trips, and at least this long.
 constexpr Duration kMinHedgeDelay = 1ms;
 // A probe that has no quorum after this long is hedged with a read of etcd.
@@ -45,6 +46,7 @@ absl::Status LeadershipRounds::ConfirmLeadership(TimePoint deadline) {
       break;
     }
   }
+  if (is_polling_.load(std::memory_order_relaxed)) ExpectWork(GetTime());
   const absl::Status status = completed_round_.WaitFor(round, deadline);
   return absl::IsDeadlineExceeded(status)
              ? absl::DeadlineExceededError("neither a write quorum nor etcd confirmed that this server is the writer")
@@ -92,14 +94,17 @@ TimePoint LeadershipRounds::BeginProbeIfDue(TimePoint now) {
   Duration interval{};
   if (probes_.size() >= kMaxPendingProbeCount) {
     interval = kMetadataHedgeDelay;
-  } else if (callbacks_.has_unsealed_records() || last_begun_round_ >= round) {
-    interval = std::clamp(round_trip_, kMinIntervalBesideBatches, kMetadataHedgeDelay);
+  } else if (round_trip_ > kMaxOverlappedRoundTripBesideBatches &&
+             (callbacks_.has_unsealed_records() || last_begun_round_ >= round)) {
+    interval = round_trip_;
   } else if (!probes_.empty()) {
     interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), kMinOverlapInterval);
   }
   if (now < last_probe_.start_time + interval) return last_probe_.start_time + interval;
 
   RecordProbe("leadership.probe_round");
+  is_polling_.store(last_probe_.start_time > now - kMaxPolledInterval && round_trip_ < kMaxPolledInterval,
+                    std::memory_order_relaxed);
   last_probe_ = {BeginRound(), now};
   if (probes_.size() >= kMaxPendingProbeCount) probes_.pop_back();
   probes_.push_back(last_probe_);
@@ -135,7 +140,10 @@ void LeadershipRounds::SelectRoute(TimePoint now) {
   ++route_number_;
   queried_members_ = kAllMembers;
   witnesses_.clear();
-  while (witnesses_.size() < route_->nodes.size()) witnesses_.push_back({Backoff(state_.environment, kQueryBackoff)});
+  for (const Node* node : route_->nodes) {
+    witnesses_.push_back(
+        {ProbeClient(state_.environment.GetNetwork(), loop_, *node), Backoff(state_.environment, kQueryBackoff)});
+  }
 }
 
 void LeadershipRounds::QueryWitnesses(TimePoint now) {
@@ -152,12 +160,11 @@ void LeadershipRounds::QueryWitnesses(TimePoint now) {
     pb::LeadershipProbe request;
     request.set_segment(route_->segment);
     request.set_copy_id(route_->rule.GetMembers()[index].id());
-    route_->nodes[index]->GetClient()->StartCall(
-        request, now + state_.options.silence_timeout,
-        [this, route = route_, route_number = route_number_, index,
-         query = Probe{last_probe_.round, now}](const absl::StatusOr<std::string_view>& body) {
-          HandleReply(route_number, index, query, CheckReply(*route, index, body));
-        });
+    witness.client.StartProbe(request, now, now + state_.options.silence_timeout,
+                              [this, route = route_, route_number = route_number_, index,
+                               query = Probe{last_probe_.round, now}](const absl::StatusOr<std::string_view>& body) {
+                                HandleReply(route_number, index, query, CheckReply(*route, index, body));
+                              });
   }
 }
 
@@ -182,6 +189,7 @@ void LeadershipRounds::HandleReply(uint64_t route_number, size_t member_index, c
   const TimePoint now = GetTime();
   Witness& witness = witnesses_[member_index];
   --witness.pending_count;
+  if (is_polling_.load(std::memory_order_relaxed)) ExpectWork(now);
   uint64_t round = 0;
   if (is_confirmation) {
     witness.backoff.Reset();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/backoff.h"
+#include "volume/failover/probe_client.h"
 #include "volume/volume_state.h"
 
 namespace hexad::volume {
@@ -20,9 +21,8 @@ namespace hexad::volume {
 //   - a linearizable read of etcd that still names this writer.
 // Batches cost nothing extra. The others run only while a request waits, and at a limited rate.
 //
-// Thread-safe. A request starts its own probe, and the reply that completes a quorum wakes it, so the loop of this
-// class, which runs the timers, is not on a read's path. Probes use the connections for page reads, which are already
-// open at a promotion. See journal/decisions/leadership.md.
+// Thread-safe. A request starts its own probe, and the reply that completes a quorum wakes it. While probes are
+// frequent, the loops on their path poll instead of sleeping. See journal/decisions/leadership.md.
 class LeadershipRounds {
  public:
   struct Callbacks {
@@ -47,6 +47,7 @@ class LeadershipRounds {
  private:
   // A member of the probed segment.
   struct Witness {
+    ProbeClient client;
     Backoff backoff;
     TimePoint retry_time = TimePoint::min();
     size_t pending_count = 0;
@@ -86,6 +87,8 @@ class LeadershipRounds {
   alignas(64) std::atomic<uint64_t> last_begun_round_ = 0;
   std::atomic<uint64_t> requested_round_ = 0;
   std::atomic<bool> is_aborted_ = false;
+  // The last two probes started within kMaxPolledInterval, and so did their replies arrive.
+  std::atomic<bool> is_polling_ = false;
   Watermark completed_round_;
 
   std::mutex mutex_;

@@ -1,14 +1,19 @@
-#include "runtime/poll_delay.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad {
 namespace {
 
 thread_local TimePoint poll_delay_end;
+thread_local TimePoint work_expectation_time = TimePoint::min();
 
 }  // namespace
 
 void DelayPollingUntil(TimePoint end_time) { poll_delay_end = end_time; }
 
+void ExpectWork(TimePoint now) { work_expectation_time = now; }
+
 TimePoint GetPollDelayEnd() { return poll_delay_end; }
+
+TimePoint GetWorkExpectationTime() { return work_expectation_time; }
 
 }  // namespace hexad
