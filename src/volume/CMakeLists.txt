@@ -11,11 +11,12 @@ hexad_add_library(volume
     failover/claim_throttle.cc
     failover/election.cc
     failover/fenced_copies.cc
-    failover/leadership_rounds.cc failover/probe_client.cc
+    failover/leadership_rounds.cc
     failover/lease_keeper.cc
     failover/log_tail.cc
     failover/missed_redo.cc
     failover/node_survey.cc
+    failover/probe_client.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
     failover/site_silence.cc

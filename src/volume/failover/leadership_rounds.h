@@ -87,7 +87,7 @@ class LeadershipRounds {
   alignas(64) std::atomic<uint64_t> last_begun_round_ = 0;
   std::atomic<uint64_t> requested_round_ = 0;
   std::atomic<bool> is_aborted_ = false;
-  // The last two probes started within kMaxPolledInterval, and so did their replies arrive.
+  // The interval between the last two probes, and the round trip, are below kMaxPolledInterval.
   std::atomic<bool> is_polling_ = false;
   Watermark completed_round_;
 

@@ -176,6 +176,23 @@ TEST(LeadershipRoundTest, ProbeAsksFourVotersAndAvoidsThoseThatFail) {
   }
 }
 
+TEST(LeadershipRoundTest, FrequentProbesUseTheirOwnConnectionsAlsoAfterAReset) {
+  RunScenario(CreateConfiguration(), [](Scenario& scenario) {
+    const Machine& writer = scenario.WaitForWriter();
+    StopWrites(scenario);
+    for (int round = 0; round < 2; ++round) {
+      scenario.RunLoad(1500ms);
+      const uint64_t query_count = GetProbeCount(scenario, "leadership.query");
+      const uint64_t own_count = GetProbeCount(scenario, "leadership.query_on_own_connection");
+      scenario.RunLoad(300ms);
+      EXPECT_GT(GetProbeCount(scenario, "leadership.query_on_own_connection") - own_count,
+                (GetProbeCount(scenario, "leadership.query") - query_count) * 9 / 10);
+      scenario.GetSimulator().GetNetwork().ResetConnections(writer);
+    }
+    scenario.GetWorkload().SetWritesEnabled(true);
+  });
+}
+
 TEST(LeadershipRoundTest, EtcdConfirmsReadsWithThreeCopies) {
   for (const auto fault : {&Machine::Kill, &Machine::Pause}) {
     RunScenario(CreateConfiguration(), [fault](Scenario& scenario) {
