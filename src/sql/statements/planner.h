@@ -11,14 +11,20 @@
 
 namespace hexad::sql {
 
+struct CursorSet;
+
 using StatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
 // What the plans of a session act on.
 struct SessionState {
+  Session& session;
   ExecutionContext& context;
   TransactionBlock& block;
   PortalSet& portals;
   StatementMap& named_statements;
+  CursorSet& cursors;
+  // For each table of a query but the one that FindTableName gives: returns its part of the catalog.
+  std::function<std::shared_ptr<const Catalog>(const ParsedStatement& statement, QualifiedName name)> resolve_table;
 };
 
 // Whether planning reads the catalog, and so needs a statement to have begun in the engine.
@@ -34,7 +40,7 @@ QualifiedName FindTableName(const ParsedStatement& statement);
 // Names are resolved in `catalog`, or if that is null in the session's current one.
 std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedStatement& statement,
                                     std::vector<TypeId>& parameter_types,
-                                    std::shared_ptr<const Catalog> catalog = nullptr);
+                                    const std::shared_ptr<const Catalog>& catalog = nullptr);
 
 // In session_commands.cc.
 // Throws what BEGIN, SET or RESET would for the names and values of its settings, and changes nothing.
@@ -43,7 +49,6 @@ std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const 
 std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement& statement, const ast::Set& set);
 std::unique_ptr<Plan> PlanShow(const SessionState& session, std::string_view name);
 std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardMode mode);
-std::unique_ptr<Plan> PlanClose(const SessionState& session, std::string_view portal_name);
 std::unique_ptr<Plan> PlanUnlisten();
 std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name);
 
