@@ -68,9 +68,10 @@ void DropLostRun(uint64_t id, pb::Catalog& catalog) {
   for (pb::Catalog::Segment& segment : *catalog.mutable_segments()) {
     auto& snapshots = *segment.mutable_snapshots();
     const SegmentId segment_id = snapshots[0].segment();
-    snapshots.erase(std::remove_if(snapshots.begin(), snapshots.end(),
-                                   [&](const auto& snapshot) { return std::ranges::any_of(snapshot.layers(), is_lost); }),
-                    snapshots.end());
+    snapshots.erase(
+        std::remove_if(snapshots.begin(), snapshots.end(),
+                       [&](const auto& snapshot) { return std::ranges::any_of(snapshot.layers(), is_lost); }),
+        snapshots.end());
     if (snapshots.empty()) snapshots.Add()->set_segment(segment_id);
   }
 }
@@ -81,7 +82,9 @@ void ApplyMerge(const pb::LogRun& merged, pb::Catalog& catalog) {
   const auto first = std::ranges::find(runs, merged.begin_lsn(), &pb::LogRun::begin_lsn);
   const auto last =
       std::find_if(first, runs.end(), [&](const pb::LogRun& run) { return run.last().lsn() == merged.last().lsn(); });
-  const auto is_gap = [](const pb::LogRun& run, const pb::LogRun& next) { return run.last().lsn() != next.begin_lsn(); };
+  const auto is_gap = [](const pb::LogRun& run, const pb::LogRun& next) {
+    return run.last().lsn() != next.begin_lsn();
+  };
   if (last == runs.end() || std::adjacent_find(first, last + 1, is_gap) != last + 1) return;
   *first = merged;
   runs.erase(first + 1, last + 1);

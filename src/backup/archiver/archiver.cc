@@ -277,7 +277,8 @@ class Archiver::Components {
     }
     term_->snapshots->HandleEntry(archive_->GetLastEntry());
     term_->merger->HandleEntry(archive_->GetLastEntry());
-    term_->collector->HandleEntry(archive_->GetLastEntry(), std::min(term_->snapshots->GetOldestJobNumber(), term_->merger->GetOldestJobNumber()));
+    term_->collector->HandleEntry(archive_->GetLastEntry(), std::min(term_->snapshots->GetOldestJobNumber(),
+                                                                     term_->merger->GetOldestJobNumber()));
   }
 
   void FinishStep(const absl::Status& step_status) {

@@ -90,7 +90,8 @@ absl::Status GarbageCollector::FindTrimTime(const pb::Catalog& catalog) {
   return absl::OkStatus();
 }
 
-// Dropping a run cannot be undone, and a file server's listing may be stale. So it takes two passes, and a read in each.
+// Dropping a run cannot be undone, and a file server's listing may be stale. So it takes two passes, and a read in
+// each.
 absl::Status GarbageCollector::FindLostRuns(const pb::Catalog& catalog) {
   const ArchiveStore& store = context_.archive.GetStore();
   std::set<std::string> names;
@@ -102,7 +103,8 @@ absl::Status GarbageCollector::FindLostRuns(const pb::Catalog& catalog) {
   std::map<uint64_t, std::string> unlisted_names;
   VisitRuns(catalog, [&](const pb::SortedRun& run) {
     for (size_t index = 0; index < CountObjects(run); ++index) {
-      if (std::string name = FormatObjectName(run, index); !names.contains(name)) unlisted_names[run.id()] = std::move(name);
+      if (std::string name = FormatObjectName(run, index); !names.contains(name))
+        unlisted_names[run.id()] = std::move(name);
     }
   });
   const std::set<uint64_t> previous_ids = std::exchange(incomplete_run_ids_, {});

@@ -69,7 +69,8 @@ absl::Status DecodePiece(const LogPiece& piece, Lsn archived_lsn, DecodedLog& lo
       if (record.lsn == chunk.end && record.ends_transaction) log.points.push_back({record.lsn});
     }
   }
-  const bool is_complete = std::find(is_decoded.begin(), is_decoded.end(), false) == is_decoded.end() && !log.points.empty();
+  const bool is_complete =
+      std::find(is_decoded.begin(), is_decoded.end(), false) == is_decoded.end() && !log.points.empty();
   return is_complete ? absl::OkStatus() : MakeCountError(piece, begin);
 }
 

@@ -28,7 +28,8 @@ std::string EncodeBatch(uint64_t first_counter, uint64_t last_counter, int64_t t
   return chunks;
 }
 
-// Encodes the counters in (begin, end] after a head at `head_counter` and 100 us. Returns each point's counter and time.
+// Encodes the counters in (begin, end] after a head at `head_counter` and 100 us. Returns each point's counter and
+// time.
 absl::StatusOr<std::map<uint64_t, int64_t>> EncodePoints(uint64_t head_counter, uint64_t begin, uint64_t end,
                                                          const std::string& chunks) {
   simulation::SimulatedObjectStore objects;

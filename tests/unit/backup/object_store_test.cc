@@ -116,8 +116,9 @@ TEST_F(StoreErrorTest, RefusedConnectionIsUnavailable) {
   WriteFile(directory_ / "credentials", "[default]\naws_access_key_id = id\naws_secret_access_key = s3cret\n");
   unsetenv("AWS_PROFILE");
   CreateEnvironment().RunFiber([&] {
-    ObjectStore& store = *GetValue(OpenObjectStore(
-        {.url = "s3://bucket/prefix", .endpoint = "http://" + port.GetAddress(), .credentials_file = directory_ / "credentials"}));
+    ObjectStore& store = *GetValue(OpenObjectStore({.url = "s3://bucket/prefix",
+                                                    .endpoint = "http://" + port.GetAddress(),
+                                                    .credentials_file = directory_ / "credentials"}));
     const absl::Status status = store.ReadObject("a", 0, 1).status();
     EXPECT_THAT(status, HasError(StatusCode::kUnavailable, "/bucket/prefix/a"));
     EXPECT_THAT(GetMessage(status), Not(HasSubstr("s3cret")));
@@ -129,7 +130,8 @@ TEST_F(StoreErrorTest, CredentialsComeFromTheFileThenTheVariablesThenTheSharedFi
   WriteFile(file,
             "[default]\r\naws_access_key_id=one\r\naws_secret_access_key = a=b\r\n"
             "# comment\n[other]\naws_access_key_id = two\naws_secret_access_key = c\naws_session_token = t\n");
-  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_SESSION_TOKEN", "AWS_SECRET_ACCESS_KEY"}) unsetenv(name);
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_SESSION_TOKEN", "AWS_SECRET_ACCESS_KEY"})
+    unsetenv(name);
   setenv("AWS_SHARED_CREDENTIALS_FILE", (file + ".missing").c_str(), 1);
   EXPECT_THAT(LoadS3Credentials("").status(), HasError(StatusCode::kUnauthenticated, "no S3 credentials"));
   setenv("AWS_SHARED_CREDENTIALS_FILE", file.c_str(), 1);
@@ -143,14 +145,16 @@ TEST_F(StoreErrorTest, CredentialsComeFromTheFileThenTheVariablesThenTheSharedFi
   EXPECT_EQ(GetValue(LoadS3Credentials(file)).access_key_id, "two");
   setenv("AWS_SESSION_TOKEN", "t\r\nHost: other", 1);
   EXPECT_THAT(LoadS3Credentials("").status(), HasError(StatusCode::kUnauthenticated, "control character"));
-  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_SESSION_TOKEN", "AWS_SECRET_ACCESS_KEY"}) unsetenv(name);
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_SESSION_TOKEN", "AWS_SECRET_ACCESS_KEY"})
+    unsetenv(name);
 }
 
 TEST(StoreUrl, AcceptsOnlyAnAbsolutePathOrABucket) {
   EXPECT_EQ(ParseStoreUrl("file:///a/b/").value().path, "/a/b");
   EXPECT_EQ(ParseStoreUrl("s3://bucket").value().path, "");
   EXPECT_EQ(ParseStoreUrl("s3://bucket/a/b").value().path, "a/b/");
-  for (const char* url : {"", "/a", "file://a", "file:///", "s3://", "s3:///a", "s3://b/../a", "s3://id:s3cret@b/a", "gs://b"}) {
+  for (const char* url :
+       {"", "/a", "file://a", "file:///", "s3://", "s3:///a", "s3://b/../a", "s3://id:s3cret@b/a", "gs://b"}) {
     const absl::Status status = ParseStoreUrl(url).status();
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << url;
     EXPECT_THAT(GetMessage(status), Not(HasSubstr("s3cret")));

@@ -78,7 +78,8 @@ TEST(EtcdAuthorizationTest, ControllerOnlyCreatesVolumeAndInitialUser) {
 }
 
 TEST(EtcdAuthorizationTest, ControllerCreatesOtherUsersOnlyWithTheVolume) {
-  EXPECT_EQ(ListPermittedKinds(FormatTransaction(FormatPut("/hexad/users/guest"), "/hexad/volume")), Kinds{kController});
+  EXPECT_EQ(ListPermittedKinds(FormatTransaction(FormatPut("/hexad/users/guest"), "/hexad/volume")),
+            Kinds{kController});
 }
 
 TEST(EtcdAuthorizationTest, ArchiverIsAControllerThatReadsUsers) {
