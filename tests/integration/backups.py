@@ -33,7 +33,7 @@ def get_restore_flags(source, url, **flags):
 
 
 def get_restore_error(directory, url, key_file, *arguments):
-    result = run_hexad("local", "up", "--dir", directory, "--nodes-per-site", 2, "--replicas", 0, "--cache-size", "64MiB",
+    result = run_hexad("local", "up", "--dir", directory, "--nodes-per-site", 2, "--replicas", 0,
                        "--restore-from", url, "--backup-key", key_file, *arguments, check=False)
     assert result.returncode != 0
     return result.stderr

@@ -83,7 +83,8 @@ def test_mistaken_delete_is_undone_in_an_independent_cluster(create_cluster, tmp
     url = f"file://{store}"
     source = create_cluster(replicas=1, nodes_per_site=2)
     connection = source.open_connection()
-    connection.execute("CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (1, 'confidential')")
+    connection.execute("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+    connection.execute("INSERT INTO notes VALUES (1, 'confidential')")
     assert "no backup" in source.run_command("init").stderr
     assert "no backup" in source.run_command("backup", "status", check=False).stderr
     password = source.run_command("user", "create", "analyst").stdout.strip()
