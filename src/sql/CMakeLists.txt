@@ -10,12 +10,18 @@ hexad_add_library(sql
     access/table_scanner.cc
     access/table_writer.cc
     access/table_writer_requests.cc
+    binder/from_binder.cc
+    binder/grouping_binder.cc
+    binder/query_binder.cc
+    binder/set_binder.cc
+    binder/subquery_binder.cc
+    binder/window_binder.cc
+    binder/write_binder.cc
     catalog/catalog.cc
     catalog/catalog_entry.cc
     catalog/names.cc
     catalog/object_resolver.cc
     catalog/sequence_state.cc
-    catalog/system_views.cc
     catalog/table.cc
     catalog/type_names.cc
     copy_format.cc
@@ -36,19 +42,34 @@ hexad_add_library(sql
     ddl/statements.cc
     ddl/table_builds.cc
     ddl/table_change.cc
+    executor/aggregate_node.cc
     executor/aggregator.cc
+    executor/execution.cc
+    executor/join_nodes.cc
+    executor/node.cc
     executor/query_memory.cc
+    executor/query_plan.cc
+    executor/row_nodes.cc
+    executor/set_nodes.cc
+    executor/sort_nodes.cc
+    executor/source_nodes.cc
+    executor/subquery_evaluator.cc
+    executor/window_node.cc
+    executor/write_nodes.cc
     expression/binder.cc
     expression/binder_arrays.cc
+    expression/binder_columns.cc
     expression/binder_functions.cc
     expression/binder_operators.cc
     expression/coercion.cc
     expression/deparse.cc
     expression/expression.cc
+    expression/scope.cc
     functions/advisory_lock_functions.cc
     functions/aggregate_functions.cc
     functions/array_functions.cc
     functions/binary_functions.cc
+    functions/catalog_functions.cc
     functions/datetime_format.cc
     functions/datetime_functions.cc
     functions/enum_functions.cc
@@ -61,8 +82,12 @@ hexad_add_library(sql
     functions/registry.cc
     functions/sequence_functions.cc
     functions/session_functions.cc
+    functions/set_functions.cc
     functions/string_functions.cc
     functions/syntax_functions.cc
+    optimizer/conditions.cc
+    optimizer/join_planner.cc
+    optimizer/optimizer.cc
     parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc
@@ -77,6 +102,7 @@ hexad_add_library(sql
     session/transaction_block.cc
     statements/copy.cc
     statements/copy_options.cc
+    statements/cursors.cc
     statements/delete.cc
     statements/feature_check.cc
     statements/insert.cc
@@ -88,6 +114,13 @@ hexad_add_library(sql
     statements/session_commands.cc
     statements/update.cc
     statements/write_plan.cc
+    system_catalog/definitions.cc
+    system_catalog/empty_tables.cc
+    system_catalog/relation_tables.cc
+    system_catalog/server_tables.cc
+    system_catalog/standard_views.cc
+    system_catalog/system_table.cc
+    system_catalog/type_tables.cc
   PROTOS catalog.proto
   LIBRARIES hexad_engine absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings
             OpenSSL::Crypto PkgConfig::RE2 protobuf::libprotobuf ${PG_QUERY_LIBRARY})
