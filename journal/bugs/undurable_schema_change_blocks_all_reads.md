@@ -1,12 +1,10 @@
-# A schema change without its quorum blocks every read on the writer
+# An undurable schema change held the reads of every table
 
-**Found by** an independent, model-run test of a recorded history.
+**Cause.** Each statement on the writer observed the newest schema change, so its output waited until that was durable. Without a quorum, one
+`TRUNCATE` stopped all reads.
 
-**Symptom.** With three nodes paused, a `TRUNCATE` ended in 08007. Reads of other tables on the writer then waited, and ended in 08007 too.
+**Fix.** Reading a catalog entry compares its durable and its latest value, and only a difference makes its users observe the change. The pages
+of the catalog and the directory hold many tables' entries, so they no longer count as pages that a reader has seen.
 
-**Cause.** The writer has one catalog, the newest, so every statement observes the last schema change and waits for it.
-
-**Not fixed.** Planning reads against the last durable catalog was examined, and not built. Table locks are released before a commit is
-durable, and the cached tree roots and plans assume the newest catalog, so a mistake there would give a wrong answer instead of a wait.
-
-**Test.** `clients/undurable_schema_change_blocks_all_reads` is expected to fail.
+**Tests.** `tests/cases/clients/undurable_schema_change_blocks_all_reads.py`, which failed before, and
+`LiveSchemaTest.UndurableChangeHoldsOnlyTheReadsOfItsOwnTable`.

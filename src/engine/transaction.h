@@ -117,8 +117,8 @@ class Transaction {
   virtual void Begin() = 0;
 
   // Starts a statement. It reads at a new snapshot, except that kRepeatableRead keeps the transaction's first.
-  // Every snapshot includes, durable or not, the newest catalog commit and all that the session has committed or
-  // observed. A kReadCommitted snapshot is taken by the statement's first Get or Scan, so it follows LockTree, and a
+  // Every snapshot includes, durable or not, all that the session has committed or observed.
+  // A kReadCommitted snapshot is taken by the statement's first Get or Scan, so it follows LockTree, and a
   // statement that only locks rows takes none. Statements of both levels may be mixed in one transaction.
   // A zero `lock_timeout` means none. Throws 57014 if an interruption is pending.
   virtual void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) = 0;
@@ -241,12 +241,15 @@ class Transaction {
   [[nodiscard]] virtual bool IsWriteSetHalfFull() const = 0;
 
   // Identifies the committed contents of kCatalogTree that this statement should use: the latest on the writer, the
-  // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans by equality.
+  // snapshot's on a replica. Cheap enough to call for every statement, to validate cached plans by equality. It
+  // observes nothing, so an undurable schema change holds only the output of those who use what it has changed.
   virtual uint64_t GetCatalogVersion() = 0;
   // Scans that version of kCatalogTree, or a later one on the writer, with the transaction's own writes.
-  virtual std::unique_ptr<Cursor> ScanCatalog() = 0;
-  // Reads one entry of what ScanCatalog would.
-  virtual bool GetCatalogEntry(std::string_view key, std::string& value) = 0;
+  virtual std::unique_ptr<Cursor> ScanCatalog(Lsn& change_lsn) = 0;
+  // Reads one entry of what ScanCatalog would. Both set `change_lsn` if what they read is not durable yet.
+  virtual bool GetCatalogEntry(std::string_view key, std::string& value, Lsn& change_lsn) = 0;
+  // Every statement that uses what those two returned passes their `change_lsn`, before it takes its snapshot.
+  virtual void ObserveCatalogChange(Lsn change_lsn) = 0;
 
   // Returns a number that no other call on this volume returns, increasing within a process: for keyless rows.
   virtual uint64_t GenerateUniqueId() = 0;

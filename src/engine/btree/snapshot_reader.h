@@ -58,7 +58,7 @@ class SnapshotReader {
 
   // The highest LSN of the page versions that have been read since the last reset.
   [[nodiscard]] Lsn GetNewestPageLsn() const { return newest_page_lsn_; }
-  void ResetNewestPageLsn() { newest_page_lsn_ = {}; }
+  void ResetNewestPageLsn(Lsn lsn = {}) { newest_page_lsn_ = lsn; }
 
  private:
   struct OldVersion {
@@ -91,6 +91,20 @@ class SnapshotReader {
   // Zero while `old_versions_` is empty.
   uint64_t use_count_ = 0;
   Lsn newest_page_lsn_;
+};
+
+// The reads during its life do not count for GetNewestPageLsn. For the pages of the catalog and of the directory, which
+// hold the entries of many tables.
+class UnobservedReadScope {
+ public:
+  explicit UnobservedReadScope(SnapshotReader& reader) : reader_(reader) {}
+  UnobservedReadScope(const UnobservedReadScope&) = delete;
+  UnobservedReadScope& operator=(const UnobservedReadScope&) = delete;
+  ~UnobservedReadScope() { reader_.ResetNewestPageLsn(newest_page_lsn_); }
+
+ private:
+  SnapshotReader& reader_;
+  const Lsn newest_page_lsn_ = reader_.GetNewestPageLsn();
 };
 
 }  // namespace hexad::engine

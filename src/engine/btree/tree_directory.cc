@@ -42,6 +42,8 @@ std::optional<PageId> TreeDirectory::FindRoot(SnapshotReader& reader, TreeId tre
   if (tree <= kCatalogTree || snapshot >= cache.schema_lsn) {
     if (const std::optional<PageId> root = FindCachedRoot(reader.GetLoop(), tree)) return root;
   }
+  // Who uses a tree has observed the catalog entry that names it.
+  const UnobservedReadScope unobserved_reads(reader);
   const std::optional<std::string> value = ReadTreeEntry(reader, TreeState::kLive, tree, snapshot);
   const std::optional<PageId> root = value ? std::optional(DecodePageId(*value)) : std::nullopt;
   if (const Lsn schema_lsn = snapshots_.GetSchemaLsn(); root && snapshot >= schema_lsn) {

@@ -73,8 +73,9 @@ class SessionTransaction final : public Transaction {
     return write_set_.GetPosition().total_bytes > write_set_.GetMaxBytes() / 2;
   }
   uint64_t GetCatalogVersion() override;
-  std::unique_ptr<Cursor> ScanCatalog() override;
-  bool GetCatalogEntry(std::string_view key, std::string& value) override;
+  std::unique_ptr<Cursor> ScanCatalog(Lsn& change_lsn) override;
+  bool GetCatalogEntry(std::string_view key, std::string& value, Lsn& change_lsn) override;
+  void ObserveCatalogChange(Lsn change_lsn) override { RecordObservation(change_lsn); }
   uint64_t GenerateUniqueId() override;
 
   void SetCounter(TreeId tree, CounterState state) override;

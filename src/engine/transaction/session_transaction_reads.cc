@@ -90,22 +90,33 @@ uint64_t SessionTransaction::GetCatalogVersion() {
     const Lsn snapshot_lsn = GetStatementSnapshot().GetLsn();
     return std::min(snapshot_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
   }
-  const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
-  RecordObservation(schema_lsn);
-  return schema_lsn.GetValue();
+  RecordObservation(Lsn());
+  return engine_.snapshots.GetSchemaLsn().GetValue();
 }
 
-std::unique_ptr<Cursor> SessionTransaction::ScanCatalog() {
+std::unique_ptr<Cursor> SessionTransaction::ScanCatalog(Lsn& change_lsn) {
   if (!is_writer_) return Scan(kCatalogTree, {}, false);
   Snapshot snapshot(engine_.snapshots);
-  AcquireSnapshot(snapshot);
+  snapshot.Acquire(context_.loop, engine_.snapshots.GetSchemaLsn());
+  change_lsn = snapshot.GetLsn();
   return OpenCursor(snapshot, SIZE_MAX, kCatalogTree, {}, false);
 }
 
-bool SessionTransaction::GetCatalogEntry(std::string_view key, std::string& value) {
+bool SessionTransaction::GetCatalogEntry(std::string_view key, std::string& value, Lsn& change_lsn) {
+  if (!is_writer_) return ReadEntry(GetStatementSnapshot(), SIZE_MAX, kCatalogTree, key, value);
+  const UnobservedReadScope unobserved_reads(reader_);
+  Snapshot durable_snapshot(engine_.snapshots);
+  durable_snapshot.Acquire(context_.loop);
+  const bool was_present = ReadEntry(durable_snapshot, SIZE_MAX, kCatalogTree, key, value);
+  const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
+  if (schema_lsn <= durable_snapshot.GetLsn()) return was_present;
+
   Snapshot latest_snapshot(engine_.snapshots);
-  if (is_writer_) AcquireSnapshot(latest_snapshot);
-  return ReadEntry(is_writer_ ? latest_snapshot : GetStatementSnapshot(), SIZE_MAX, kCatalogTree, key, value);
+  latest_snapshot.Acquire(context_.loop, schema_lsn);
+  const std::string durable_value = value;
+  const bool is_present = ReadEntry(latest_snapshot, SIZE_MAX, kCatalogTree, key, value);
+  if (is_present != was_present || value != durable_value) change_lsn = latest_snapshot.GetLsn();
+  return is_present;
 }
 
 OutputBarrier SessionTransaction::TakeOutputBarrier() {
@@ -134,7 +145,7 @@ void SessionTransaction::RecordObservation(Lsn lsn) {
 }
 
 void SessionTransaction::AcquireSnapshot(Snapshot& snapshot) {
-  snapshot.Acquire(context_.loop, is_writer_ ? std::max(observed_lsn_, engine_.snapshots.GetSchemaLsn()) : Lsn());
+  snapshot.Acquire(context_.loop, is_writer_ ? observed_lsn_ : Lsn());
   RecordObservation(snapshot.GetLsn());
   const Lsn unknown_outcome_lsn = engine_.snapshots.GetUnknownOutcomeLsn();
   if (unknown_outcome_lsn <= snapshot.GetLsn()) return;

@@ -45,13 +45,13 @@ void CatalogCache::StoreCatalog(uint64_t version, std::string_view key, const st
 
 std::shared_ptr<const Catalog> SessionCatalog::GetWhole() {
   UpdateVersion();
-  return LoadCatalog("", [this] {
+  return ObserveUse(LoadCatalog("", [this] {
     auto catalog = std::make_shared<Catalog>();
-    const std::unique_ptr<engine::Cursor> cursor = transaction_.ScanCatalog();
+    const std::unique_ptr<engine::Cursor> cursor = transaction_.ScanCatalog(catalog->change_lsn);
     catalog->AddInitialSchema();
     for (std::string_view key, entry; cursor->ReadNext(key, entry);) catalog->AddEntry(key, entry);
     return catalog;
-  });
+  }));
 }
 
 const std::shared_ptr<const Catalog>& SessionCatalog::AddPart(std::string_view key) {
@@ -59,7 +59,7 @@ const std::shared_ptr<const Catalog>& SessionCatalog::AddPart(std::string_view k
     auto catalog = std::make_shared<Catalog>();
     catalog->key = key;
     if (key == MakeSchemaKey(kUserSchema)) catalog->AddInitialSchema();
-    if (std::string entry; transaction_.GetCatalogEntry(key, entry)) {
+    if (std::string entry; transaction_.GetCatalogEntry(key, entry, catalog->change_lsn)) {
       catalog->AddEntry(key, entry);
       catalog->stored_entry = std::move(entry);
     }
@@ -90,8 +90,10 @@ void SessionCatalog::LoadSearchPath() {
   const uint64_t generation = generation_;
   std::shared_ptr<const std::vector<std::string>> setting = settings_.GetValues().search_path;
   std::vector<std::string> schemas;
+  path_change_lsn_ = Lsn();
   for (const std::string& item : *setting) {
     const std::string& name = item == "$user" ? user_ : item;
+    path_change_lsn_ = std::max(path_change_lsn_, GetPart(MakeSchemaKey(name))->change_lsn);
     if (FindSchema(name) != nullptr && std::ranges::find(schemas, name) == schemas.end()) schemas.push_back(name);
   }
   if (schemas != search_path_) ++path_version_;
@@ -140,7 +142,7 @@ const EnumType* SessionCatalog::FindCachedEnumType(Oid oid) const {
 
 const Catalog& SessionCatalog::GetObjectPart(Oid oid) {
   RecordDependencyOnAllObjects();
-  if (const std::shared_ptr<const Catalog>* part = FindValue(object_parts_, oid)) return **part;
+  if (const std::shared_ptr<const Catalog>* part = FindValue(object_parts_, oid)) return *ObserveUse(*part);
   std::shared_ptr<const Catalog> part = GetPart(MakeObjectKey(oid));
   if (object_parts_.size() == kMaxSessionPartCount) object_parts_.clear();
   return *(object_parts_[oid] = std::move(part));

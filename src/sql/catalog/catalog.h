@@ -24,6 +24,8 @@ struct CatalogStamp {
   uint64_t path_version = 0;
   // Everything: the plan names a type or a sequence, or a table that a new one could hide.
   uint64_t generation = 0;
+  // The newest Catalog::change_lsn of the entries that were used.
+  Lsn change_lsn;
 };
 
 // What sessions have loaded of the newest committed version. Thread-safe.
@@ -52,7 +54,7 @@ class SessionCatalog {
   const std::shared_ptr<const Catalog>& GetPart(std::string_view key) {
     UpdateVersion();
     const auto part = parts_.find(absl::string_view(key.data(), key.size()));
-    return part != parts_.end() ? part->second : AddPart(key);
+    return ObserveUse(part != parts_.end() ? part->second : AddPart(key));
   }
   // Takes time and memory in proportion to the number of objects.
   std::shared_ptr<const Catalog> GetWhole();
@@ -77,6 +79,7 @@ class SessionCatalog {
   bool IsCurrent(const CatalogStamp& stamp) {
     if (stamp.path_version == 0 && stamp.generation == 0) return true;
     UpdateSearchPath();
+    if (stamp.generation != 0) transaction_.ObserveCatalogChange(stamp.change_lsn);
     return (stamp.path_version == 0 || stamp.path_version == path_version_) &&
            (stamp.generation == 0 || stamp.generation == generation_);
   }
@@ -114,11 +117,18 @@ class SessionCatalog {
       DiscardParts();
     }
   }
+  const std::shared_ptr<const Catalog>& ObserveUse(const std::shared_ptr<const Catalog>& catalog) {
+    if (catalog->change_lsn == Lsn()) return catalog;
+    transaction_.ObserveCatalogChange(catalog->change_lsn);
+    stamp_.change_lsn = std::max(stamp_.change_lsn, catalog->change_lsn);
+    return catalog;
+  }
   void UpdateSearchPath() {
     UpdateVersion();
     if (path_generation_ != generation_ || path_setting_ != settings_.GetValues().search_path) [[unlikely]] {
       LoadSearchPath();
     }
+    if (path_change_lsn_ != Lsn()) transaction_.ObserveCatalogChange(path_change_lsn_);
   }
   void LoadSearchPath();
   void DiscardParts();
@@ -142,6 +152,8 @@ class SessionCatalog {
   uint64_t path_generation_ = 0;
   std::vector<std::string> search_path_;
   uint64_t path_version_ = 1;
+  // The newest Catalog::change_lsn of the schemas' entries.
+  Lsn path_change_lsn_;
   CatalogStamp stamp_;
   bool has_own_changes_ = false;
   // The tables of that version, by their row trees, whose indexes this transaction has all found in its snapshot.

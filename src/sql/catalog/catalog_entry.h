@@ -59,6 +59,8 @@ struct Catalog {
   // For a part: its key, and the stored entry, if any.
   std::string key;
   std::string stored_entry;
+  // Set if it was read before it was durable.
+  Lsn change_lsn;
 
   [[nodiscard]] const Table* FindTable(std::string_view table_key) const;
   [[nodiscard]] const Table* FindTableOfIndex(std::string_view index_key) const;

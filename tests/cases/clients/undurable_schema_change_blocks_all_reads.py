@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-"""While a TRUNCATE of one table lacks its quorum, reads of every other table on the writer wait and end in 08007.
+"""While a TRUNCATE of one table lacks its quorum, reads of other tables on the writer must not wait for it.
 
 Three of six storage nodes are paused before the COMMIT. The control uses DELETE instead of TRUNCATE.
 """
-# xfail: known issue
 import time
 
 import harness

@@ -10,22 +10,27 @@
 
 namespace hexad::sql {
 
-TestServer::TestServer(Environment& environment, volume::MemoryStorage& storage, const DatabaseOptions& options)
+TestServer::TestServer(Environment& environment, volume::MemoryStorage& storage, const DatabaseOptions& options,
+                       const engine::EngineOptions& engine_options)
     : environment(environment),
       storage(storage),
       volume(storage.CreateVolume()),
-      engine(engine::CreateEngine(environment, volume, {.cache_bytes = size_t{64} << 20})),
+      engine_options(engine_options),
+      engine(engine::CreateEngine(environment, volume, engine_options)),
       database(CreateDatabase(environment, *engine, options)) {
   volume.Start(*engine);
   while (engine->GetRole() == engine::Role::kStarting) Sleep(1ms);
 }
 
-TestServer& TestServer::AddReplica() const { return *absl::IgnoreLeak(new TestServer(environment, storage)); }
+TestServer& TestServer::AddReplica() const {
+  return *absl::IgnoreLeak(new TestServer(environment, storage, {}, engine_options));
+}
 
-void RunWithServer(const std::function<void(TestServer&)>& body, const DatabaseOptions& options) {
+void RunWithServer(const std::function<void(TestServer&)>& body, const DatabaseOptions& options,
+                   const engine::EngineOptions& engine_options) {
   simulation::RunSimulated([&](Environment& environment) {
     auto& storage = *absl::IgnoreLeak(new volume::MemoryStorage(environment));
-    TestServer& server = *absl::IgnoreLeak(new TestServer(environment, storage, options));
+    TestServer& server = *absl::IgnoreLeak(new TestServer(environment, storage, options, engine_options));
     Event finished;
     const auto run_body = [&] {
       body(server);

@@ -14,13 +14,17 @@
 
 namespace hexad::sql {
 
+inline constexpr engine::EngineOptions kTestEngineOptions{.cache_bytes = size_t{64} << 20};
+
 struct TestServer {
   // The first server of `storage` is the writer. Suspends until the engine is ready.
-  TestServer(Environment& environment, volume::MemoryStorage& storage, const DatabaseOptions& options = {});
+  TestServer(Environment& environment, volume::MemoryStorage& storage, const DatabaseOptions& options = {},
+             const engine::EngineOptions& engine_options = kTestEngineOptions);
 
   Environment& environment;
   volume::MemoryStorage& storage;
   volume::MemoryVolume& volume;
+  const engine::EngineOptions engine_options;
   std::unique_ptr<engine::Engine> engine;
   std::unique_ptr<Database> database;
 
@@ -29,7 +33,8 @@ struct TestServer {
 };
 
 // Runs `body` in a simulated process, on a fiber with a session's stack.
-void RunWithServer(const std::function<void(TestServer&)>& body, const DatabaseOptions& options = {});
+void RunWithServer(const std::function<void(TestServer&)>& body, const DatabaseOptions& options = {},
+                   const engine::EngineOptions& engine_options = kTestEngineOptions);
 
 // A response is the rows, as in "1,a;2,NULL"; or for a statement without rows its tag; or an SQLSTATE.
 class TestClient final : public Client {

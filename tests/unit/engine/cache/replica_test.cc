@@ -111,7 +111,8 @@ TEST_F(ReplicaTest, CatalogVersionFollowsTheSnapshot) {
     EXPECT_TRUE(replica.engine->WaitUntilVisible(lsn, GetTime() + 1s));
     EXPECT_NE(replica.Begin()->GetCatalogVersion(), old_version);
     EXPECT_EQ(old_reader->GetCatalogVersion(), old_version);
-    EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog()).size(), 0);
+    Lsn change_lsn;
+    EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog(change_lsn)).size(), 0);
   });
 }
 

@@ -292,7 +292,8 @@ TEST_F(TransactionTest, SnapshotsFollowUndurableSchemaChangesAndExclusiveLocks) 
     });
     EXPECT_EQ(CountEntries(*writer->Begin(), index), 1);
     EXPECT_NE(old_reader->GetCatalogVersion(), old_version);
-    EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog()).size(), 1);
+    Lsn change_lsn;
+    EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog(change_lsn)).size(), 1);
     EXPECT_FALSE(old_reader->ExistsAtSnapshot(index));
     EXPECT_EQ(CountEntries(*old_reader, index), 0);
 
