@@ -24,6 +24,8 @@ hexad_add_library(sql
     catalog/sequence_state.cc
     catalog/table.cc
     catalog/type_names.cc
+    constraints/foreign_key_enforcer.cc
+    constraints/foreign_key_queue.cc
     copy_format.cc
     ddl/alter_table.cc
     ddl/bulk_copy.cc
@@ -34,6 +36,7 @@ hexad_add_library(sql
     ddl/dependencies.cc
     ddl/drop.cc
     ddl/enum_types.cc
+    ddl/foreign_keys.cc
     ddl/lock_table.cc
     ddl/object_properties.cc
     ddl/schema_change.cc

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "absl/container/inlined_vector.h"
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/expression/deparse.h"
 #include "sql/functions/registry.h"
 
@@ -15,24 +16,25 @@ constexpr size_t kMaxDisplayedValueBytes = 64;
 // The limit of engine::Transaction::Prefetch.
 constexpr size_t kMaxAnnouncedKeyCount = 128;
 
-std::string FormatValue(TypeId type, const Value& value, const ValueContext& context) {
-  if (IsNull(value)) return "null";
-  std::string text;
-  AppendEncodedValue(type, Format::kText, value, context, text);
-  return fmt::format("{}{}", TruncateText(text, kMaxDisplayedValueBytes),
-                     text.size() > kMaxDisplayedValueBytes ? "..." : "");
-}
-
 void DescribeFailingRow(const Table& table, std::span<const Value> row, const ValueContext& context, Error& error) {
   std::vector<std::string> values;
   values.reserve(table.columns.size());
-  for (const Column& column : table.columns) values.push_back(FormatValue(column.type.id, row[values.size()], context));
+  for (const Column& column : table.columns)
+    values.push_back(FormatShownValue(column.type.id, row[values.size()], context));
   error.schema_name = table.schema;
   error.table_name = table.name;
   error.detail = fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
 }
 
 }  // namespace
+
+std::string FormatShownValue(TypeId type, const Value& value, const ValueContext& context) {
+  if (IsNull(value)) return "null";
+  std::string text;
+  AppendEncodedValue(type, Format::kText, value, context, text);
+  return fmt::format("{}{}", TruncateText(text, kMaxDisplayedValueBytes),
+                     text.size() > kMaxDisplayedValueBytes ? "..." : "");
+}
 
 Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
                           ExecutionContext& context) {
@@ -41,7 +43,7 @@ Error MakeUniqueViolation(const Table& table, const Index& index, std::span<cons
   for (const Value& value : IndexEncoder(table, index, context).ComputeKeyValues(row)) {
     const Expression key = table.MakeKeyExpression(index, keys.size());
     keys.push_back(FormatExpression(key, table, {context.GetValueContext()}));
-    values.push_back(FormatValue(key.type.id, value, context.GetValueContext()));
+    values.push_back(FormatShownValue(key.type.id, value, context.GetValueContext()));
   }
   Error error(sql_state::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")", index.name);
   error.detail = fmt::format("Key ({})=({}) already exists.", fmt::join(keys, ", "), fmt::join(values, ", "));
@@ -69,6 +71,10 @@ TableWriter::TableWriter(const Table& table, ExecutionContext& context, std::vec
   std::ranges::sort(assignments_, {}, &Assignment::column);
   for (Assignment& assignment : assignments_) FoldConstants(assignment.value, context);
   can_change_key_ = CanChangeEntries(table.primary_key);
+  ColumnSet assigned_columns(table.columns.size());
+  for (const Assignment& assignment : assignments_) assigned_columns[assignment.column] = true;
+  affects_foreign_keys_ = CanAffectForeignKeys(table, assignments_.empty() ? nullptr : &assigned_columns);
+  has_foreign_keys_ = !table.foreign_keys.empty();
   if (table.HasPrimaryKey()) announced_keys_.push_back({&key_encoder_});
   for (const Index& index : table.indexes) index_encoders_.emplace_back(table, index, context);
   for (const IndexEncoder& encoder : index_encoders_) {
@@ -86,7 +92,9 @@ bool TableWriter::CanChangeEntries(const Index& index) const {
 }
 
 bool TableWriter::CanDeferLocks() const {
-  return !can_change_key_ && std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
+  const bool checks_foreign_keys = assignments_.empty() ? has_foreign_keys_ : affects_foreign_keys_;
+  return !can_change_key_ && !checks_foreign_keys &&
+         std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
          std::ranges::none_of(checks_, CallsVolatileFunction, &Check::condition) &&
          std::ranges::none_of(changed_indexes_,
                               [](const ChangedIndex& changed) { return changed.encoder->GetIndex().is_unique; });
@@ -164,10 +172,12 @@ const Index* TableWriter::TryInsertRow(std::span<const Value> row) {
     encoder.EncodeEntry(row, key_, entry_);
     if (!TryInsertEntry(encoder.GetIndex())) return &encoder.GetIndex();
   }
+  if (has_foreign_keys_) QueueKeyChanges(context_, table_, {}, row);
   return nullptr;
 }
 
 void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
+  if (affects_foreign_keys_) old_row_.assign(row.begin(), row.end());
   for (size_t index = 0; index < assignments_.size(); ++index) {
     assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, context_);
   }
@@ -193,6 +203,7 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
     EraseEntry(encoder->GetIndex(), old_entry);
     if (!TryInsertEntry(encoder->GetIndex())) ThrowUniqueViolation(encoder->GetIndex(), row);
   }
+  if (affects_foreign_keys_) QueueKeyChanges(context_, table_, std::exchange(old_row_, {}), row);
 }
 
 void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
@@ -201,6 +212,7 @@ void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
     encoder.EncodeEntry(row, key, entry_);
     EraseEntry(encoder.GetIndex(), entry_);
   }
+  if (affects_foreign_keys_) QueueKeyChanges(context_, table_, row, {});
 }
 
 void TableWriter::ThrowUniqueViolation(const Index& index, std::span<const Value> row) const {

@@ -53,7 +53,7 @@ class TableWriter {
   [[nodiscard]] bool CanChangeEntries(const Index& index) const;
   // Whether UpdateRow can touch any key but the row's.
   [[nodiscard]] bool CanChangeOtherKeys() const { return can_change_key_ || !changed_indexes_.empty(); }
-  // True if no expression is volatile, and UpdateRow locks no key of its own.
+  // True if no expression is volatile, no foreign key is checked, and UpdateRow locks no key of its own.
   [[nodiscard]] bool CanDeferLocks() const;
 
   // A written row is held encoded, and as the caller's and the assigned values.
@@ -87,9 +87,14 @@ class TableWriter {
   std::vector<Check> checks_;
   std::vector<Assignment> assignments_;
   bool can_change_key_ = false;
+  // For all changes of a writer without assignments, and else for UpdateRow.
+  bool affects_foreign_keys_ = false;
+  // For an insertion, which a writer with assignments can make too.
+  bool has_foreign_keys_ = false;
   std::vector<ChangedIndex> changed_indexes_;
 
   Row assigned_values_;
+  Row old_row_;
   std::string key_;
   std::string stored_value_;
   std::string discarded_value_;
@@ -100,6 +105,8 @@ class TableWriter {
   size_t announced_row_count_ = 0;
 };
 
+// Shortened for an error's detail.
+std::string FormatShownValue(TypeId type, const Value& value, const ValueContext& context);
 // The 23505 error for the values that `row` has in the index's columns.
 Error MakeUniqueViolation(const Table& table, const Index& index, std::span<const Value> row,
                           ExecutionContext& context);

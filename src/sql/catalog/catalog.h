@@ -98,7 +98,8 @@ class SessionCatalog {
 
   // Locks a schema, type or sequence until the transaction ends: with kRead to refer to it, with kShared to draw values
   // from it, with kWriteExclusive to change it, and with kExclusive to drop it. No tree has the ids of these locks.
-  void LockObject(Oid oid, engine::TreeLockMode mode) { transaction_.LockTree((engine::TreeId{1} << 63) + oid, mode); }
+  void LockObject(Oid oid, engine::TreeLockMode mode) { transaction_.LockTree(kFirstObjectLock + oid, mode); }
+  void ObserveExclusiveHolders(Oid oid) { transaction_.ObserveExclusiveHolders(kFirstObjectLock + oid); }
 
   // Locks a new key, waiting for a concurrent creator, and stores `entry`. Returns false if the key is taken.
   bool InsertEntry(std::string_view key, std::string_view entry);
@@ -111,6 +112,8 @@ class SessionCatalog {
   void OnTransactionEnd();
 
  private:
+  static constexpr engine::TreeId kFirstObjectLock = engine::TreeId{1} << 63;
+
   void UpdateVersion() {
     const uint64_t version = transaction_.GetCatalogVersion();
     if (std::exchange(version_, version) != version) [[unlikely]] {

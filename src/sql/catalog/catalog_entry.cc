@@ -64,6 +64,11 @@ const Table* Catalog::FindTable(std::string_view table_key) const {
   return table == tables.end() ? nullptr : &table->second;
 }
 
+const Table* Catalog::FindTableByOid(Oid oid) const {
+  const auto entry = relation_keys.find(oid);
+  return entry == relation_keys.end() ? nullptr : FindTable(entry->second);
+}
+
 const Table* Catalog::FindTableOfIndex(std::string_view index_key) const {
   const auto entry = index_tables.find(index_key);
   return entry == index_tables.end() ? nullptr : entry->second;
@@ -91,6 +96,10 @@ void Catalog::AddEntry(std::string_view entry_key, std::string_view entry) {
   if (message.has_table()) {
     const Table& table = tables.emplace(entry_key, DecodeTable(entry_key, message.table())).first->second;
     relation_keys.emplace(table.oid, entry_key);
+    for (const ForeignKey& foreign_key : table.foreign_keys) {
+      foreign_key_tables.emplace(foreign_key.oid, table.oid);
+      index_references.emplace(foreign_key.referenced_index, foreign_key.oid);
+    }
     for (const Index* index : table.ListIndexes()) {
       const std::string& index_key = relation_keys[index->oid] = MakeRelationKey({table.schema, index->name});
       index_tables[index_key] = &table;

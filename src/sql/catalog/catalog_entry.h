@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -52,6 +53,9 @@ struct Catalog {
   NameMap<Table> sequence_views;
   // The keys of tables and indexes.
   std::map<Oid, std::string> relation_keys;
+  // The table of each foreign key, and the pairs of an index and a foreign key that refers to it.
+  std::map<Oid, Oid> foreign_key_tables;
+  std::set<std::pair<Oid, Oid>> index_references;
   std::map<Oid, Sequence> sequences;
   std::map<Oid, EnumType> enum_types;
   // By name, without the system schemas.
@@ -63,6 +67,7 @@ struct Catalog {
   Lsn change_lsn;
 
   [[nodiscard]] const Table* FindTable(std::string_view table_key) const;
+  [[nodiscard]] const Table* FindTableByOid(Oid oid) const;
   [[nodiscard]] const Table* FindTableOfIndex(std::string_view index_key) const;
   // Zero if `name_key` is not the name of a sequence or a type.
   [[nodiscard]] Oid FindNamedOid(std::string_view name_key) const;

@@ -111,6 +111,7 @@ void EncodeIndex(const Index& index, stored::Index& message) {
   message.mutable_auxiliary_trees()->Assign(index.auxiliary_trees.begin(), index.auxiliary_trees.end());
   message.set_comment(index.comment);
   message.set_constraint_comment(index.constraint_comment);
+  message.set_is_referenced(index.is_referenced);
 }
 
 Index DecodeIndex(const stored::Index& message) {
@@ -126,13 +127,46 @@ Index DecodeIndex(const stored::Index& message) {
               .state = static_cast<IndexState>(message.state()),
               .auxiliary_trees = {message.auxiliary_trees().begin(), message.auxiliary_trees().end()},
               .comment = message.comment(),
-              .constraint_comment = message.constraint_comment()};
+              .constraint_comment = message.constraint_comment(),
+              .is_referenced = message.is_referenced()};
   for (const stored::Expression& expression : message.expressions())
     index.expressions.push_back(DecodeExpression(expression.nodes()));
   for (const stored::KeyOptions& options : message.options()) {
     index.options.push_back({options.is_descending(), options.are_nulls_first(), options.operator_class()});
   }
   return index;
+}
+
+void EncodeForeignKey(const ForeignKey& key, stored::ForeignKey& message) {
+  message.set_name(key.name);
+  message.set_oid(key.oid);
+  for (const size_t column : key.columns) message.add_columns(column);
+  message.set_referenced_table(key.referenced_table);
+  message.set_referenced_index(key.referenced_index);
+  for (const uint32_t id : key.referenced_column_ids) message.add_referenced_column_ids(id);
+  message.set_on_delete(static_cast<uint8_t>(key.on_delete));
+  message.set_on_update(static_cast<uint8_t>(key.on_update));
+  message.set_is_match_full(key.is_match_full);
+  message.set_is_deferrable(key.is_deferrable);
+  message.set_is_initially_deferred(key.is_initially_deferred);
+  message.set_is_validated(key.is_validated);
+  message.set_comment(key.comment);
+}
+
+ForeignKey DecodeForeignKey(const stored::ForeignKey& message) {
+  return {message.name(),
+          message.oid(),
+          {message.columns().begin(), message.columns().end()},
+          message.referenced_table(),
+          message.referenced_index(),
+          {message.referenced_column_ids().begin(), message.referenced_column_ids().end()},
+          static_cast<ReferentialAction>(message.on_delete()),
+          static_cast<ReferentialAction>(message.on_update()),
+          message.is_match_full(),
+          message.is_deferrable(),
+          message.is_initially_deferred(),
+          message.is_validated(),
+          message.comment()};
 }
 
 // For a table of format version 1 or 2. A tree id is a unique id, so no later object gets these OIDs.
@@ -175,6 +209,13 @@ Index* Table::FindIndex(std::string_view index_name) {
   if (HasPrimaryKey() && primary_key.name == index_name) return &primary_key;
   const auto index = std::ranges::find(indexes, index_name, &Index::name);
   return index == indexes.end() ? nullptr : &*index;
+}
+
+const Index& Table::GetIndexByOid(Oid index_oid) const {
+  for (const Index* index : ListIndexes()) {
+    if (index->oid == index_oid) return *index;
+  }
+  throw Error(sql_state::kDataCorrupted, R"(table "{}" has no index with OID {})", name, index_oid);
 }
 
 Expression Table::MakeKeyExpression(const Index& index, size_t position) const {
@@ -222,6 +263,7 @@ void EncodeTable(const Table& table, stored::Table& message) {
     stored_check.set_is_unvalidated(!check.is_validated);
     stored_check.set_comment(check.comment);
   }
+  for (const ForeignKey& key : table.foreign_keys) EncodeForeignKey(key, *message.add_foreign_keys());
   message.set_oid(table.oid);
   message.set_last_column_id(table.last_column_id);
   message.set_last_required_column_id(table.last_required_column_id);
@@ -248,6 +290,7 @@ Table DecodeTable(std::string_view key, const stored::Table& message) {
     table.checks.push_back(
         {check.name(), DecodeExpression(check.condition()), check.oid(), !check.is_unvalidated(), check.comment()});
   }
+  std::ranges::transform(message.foreign_keys(), std::back_inserter(table.foreign_keys), DecodeForeignKey);
   if (table.oid == 0) DeriveIds(table);
   return table;
 }

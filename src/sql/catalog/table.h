@@ -82,6 +82,8 @@ struct Index {
   std::vector<engine::TreeId> auxiliary_trees;
   std::string comment;
   std::string constraint_comment;
+  // A foreign key refers to it, or once did.
+  bool is_referenced = false;
 
   // Whether every row has an entry, whose key consists of columns.
   [[nodiscard]] bool IsPlain() const { return expressions.empty() && !predicate; }
@@ -96,6 +98,33 @@ struct Check {
   Expression condition;
   Oid oid = 0;
   // False after NOT VALID: older rows may violate it.
+  bool is_validated = true;
+  std::string comment;
+};
+
+// As in pg_constraint.
+enum class ReferentialAction : char {
+  kNoAction = 'a',
+  kRestrict = 'r',
+  kCascade = 'c',
+  kSetNull = 'n',
+  kSetDefault = 'd'
+};
+
+struct ForeignKey {
+  std::string name;
+  Oid oid = 0;
+  // Positions in Table::columns.
+  std::vector<size_t> columns;
+  Oid referenced_table = 0;
+  Oid referenced_index = 0;
+  // One for each of `columns`.
+  std::vector<uint32_t> referenced_column_ids;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  bool is_match_full = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
   bool is_validated = true;
   std::string comment;
 };
@@ -125,6 +154,8 @@ struct Table {
   uint32_t last_column_id = 0;
   // A stored row may end before any column with a greater id.
   uint32_t last_required_column_id = UINT32_MAX;
+  // In order of creation.
+  std::vector<ForeignKey> foreign_keys;
 
   [[nodiscard]] bool HasPrimaryKey() const { return !primary_key.columns.empty(); }
   [[nodiscard]] std::optional<size_t> FindColumn(std::string_view column_name) const;
@@ -134,6 +165,8 @@ struct Table {
   [[nodiscard]] std::vector<const Index*> ListIndexes() const;
   // Returns null if there is none. Finds the primary key too.
   [[nodiscard]] Index* FindIndex(std::string_view index_name);
+  // Throws XX001 if there is none.
+  [[nodiscard]] const Index& GetIndexByOid(Oid index_oid) const;
   [[nodiscard]] Type GetKeyType(const Index& index, size_t position) const {
     const size_t column = index.columns[position];
     return column == Index::kExpression ? index.GetExpression(position).type : columns[column].type;

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_change.h"
@@ -43,6 +44,14 @@ class TableAlterer {
             command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault && command.def == nullptr;
         if ((drops_default ? Pass::kDrop : handler.pass) == pass) (this->*handler.run)(command);
       }
+    }
+    // They may refer to a key that this statement adds.
+    for (const DeclaredConstraint& declared : foreign_keys_) {
+      ForeignKey& key = AddForeignKey(context_, table_, declared);
+      key.is_validated = declared.constraint->skip_validation == 0;
+      const bool has_only_nulls = declared.column && !table_.columns[*declared.column].default_value &&
+                                  IsNull(table_.columns[*declared.column].missing_value);
+      if (key.is_validated && !has_only_nulls) change_.RequireValidation(key);
     }
     change_.Finish();
   }
@@ -165,6 +174,7 @@ class TableAlterer {
   void AddConstraint(const Command& command) { AddDeclaredConstraint({command.def->constraint}); }
 
   void AddDeclaredConstraint(const DeclaredConstraint& declared) {
+    if (declared.IsForeignKey()) return foreign_keys_.push_back(declared);
     const ast::Constraint& constraint = *declared.constraint;
     if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
       Check& check = AddCheckConstraint(binder_, table_, constraint);
@@ -218,7 +228,9 @@ class TableAlterer {
     const std::string_view name = command.name;
     if (!HasConstraint(table_, name)) return ReportError(command, MakeUndefinedConstraintError(table_, name));
     std::erase_if(table_.checks, [name](const Check& check) { return check.name == name; });
-    change_.DropIndexesIf([name](const Index& index) { return index.is_constraint && index.name == name; });
+    std::erase_if(table_.foreign_keys, [name](const ForeignKey& key) { return key.name == name; });
+    change_.DropIndexesIf([name](const Index& index) { return index.is_constraint && index.name == name; },
+                          command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
   }
 
   void ValidateConstraint(const Command& command) {
@@ -227,9 +239,15 @@ class TableAlterer {
       if (!std::exchange(check->is_validated, true)) change_.RequireValidation(*check);
       return;
     }
+    const auto key = std::ranges::find(table_.foreign_keys, std::string_view(command.name), &ForeignKey::name);
+    if (key != table_.foreign_keys.end()) {
+      if (!std::exchange(key->is_validated, true)) change_.RequireValidation(*key);
+      return;
+    }
     if (!HasConstraint(table_, command.name)) throw MakeUndefinedConstraintError(table_, command.name);
-    throw Error(sql_state::kWrongObjectType, R"(constraint "{}" of relation "{}" is not a check constraint)",
-                command.name, table_.name);
+    throw Error(sql_state::kWrongObjectType,
+                R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)", command.name,
+                table_.name);
   }
 
   void ChangeOwner(const Command& command) {
@@ -250,6 +268,7 @@ class TableAlterer {
   Table& table_;
   // Of the columns that the current pass has added.
   std::vector<DeclaredConstraint> column_constraints_;
+  std::vector<DeclaredConstraint> foreign_keys_;
 };
 
 const TableAlterer::Handler& TableAlterer::GetHandler(const Command& command) {

@@ -63,7 +63,7 @@ class ConcurrentBuild {
     block_.RestartImplicit(/*should_commit=*/false);
     if (!LockIndex()) return;
     TableChange change(context_, table_);
-    change.DropIndexesIf([this](const Index& index) { return index.oid == index_oid_; });
+    change.DropIndexesIf([this](const Index& index) { return index.oid == index_oid_; }, /*is_cascade=*/false);
     change.Finish();
     CommitStep();
   }

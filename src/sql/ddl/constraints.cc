@@ -19,6 +19,11 @@ std::optional<TypeId> FindSerialType(const ast::TypeName& type_name) {
   return name == "bigserial" || name == "serial8" ? std::optional(TypeId::kInt8) : std::nullopt;
 }
 
+bool IsDeferralClause(const ast::Constraint& constraint) {
+  return constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE ||
+         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED;
+}
+
 bool IsColumnProperty(const ast::Constraint& constraint) {
   return std::ranges::count(std::array{PG_QUERY__CONSTR_TYPE__CONSTR_NULL, PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL,
                                        PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT, PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY,
@@ -54,8 +59,15 @@ void CheckColumnSyntax(const ast::ColumnDefinition& definition) {
   RejectFeatureIf(definition.coll_clause != nullptr, "COLLATE");
   RejectFeatureIf(IsPresent(definition.compression), "COMPRESSION");
   RejectFeatureIf(definition.n_fdwoptions > 0, "OPTIONS on a column");
+  bool follows_foreign_key = false;
   for (const ast::Node* node : HEXAD_AST_LIST(definition, constraints)) {
-    if (!IsColumnProperty(*node->constraint)) CheckConstraintSyntax(*node->constraint);
+    const ast::Constraint& constraint = *node->constraint;
+    if (IsDeferralClause(constraint)) {
+      RejectFeatureIf(!follows_foreign_key, "a DEFERRABLE constraint other than a foreign key");
+    } else if (!IsColumnProperty(constraint)) {
+      CheckConstraintSyntax(constraint);
+      follows_foreign_key = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
+    }
   }
 }
 
@@ -66,11 +78,12 @@ void CheckConstraintSyntax(const ast::Constraint& constraint) {
     case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
       break;
     case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
-      RejectFeature("FOREIGN KEY");
+      return RejectFeatureIf(constraint.n_fk_del_set_cols > 0, "a list of columns after SET NULL or SET DEFAULT");
     default:
       RejectFeature("constraint " + FormatEnumerator(pg_query__constr_type__descriptor, constraint.contype, "CONSTR_"));
   }
-  RejectFeatureIf(constraint.deferrable != 0 || constraint.initdeferred != 0, "a DEFERRABLE constraint");
+  RejectFeatureIf(constraint.deferrable != 0 || constraint.initdeferred != 0,
+                  "a DEFERRABLE constraint other than a foreign key");
   RejectFeatureIf(IsPresent(constraint.indexspace), "TABLESPACE");
   CheckStorageOptions(HEXAD_AST_LIST(constraint, options));
 }
@@ -106,6 +119,10 @@ void AddColumn(Binder& binder, const ast::ColumnDefinition& definition, Table& t
       column.is_not_null = true;
       column.identity = GetIdentity(constraint);
       declarations.sequences.push_back({table.columns.size(), HEXAD_AST_LIST(constraint, options)});
+    } else if (IsDeferralClause(constraint)) {
+      declarations.constraints.back().is_deferrable = true;
+      declarations.constraints.back().is_initially_deferred |=
+          constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED;
     } else if (!IsColumnProperty(constraint)) {
       declarations.constraints.push_back({&constraint, table.columns.size()});
     }
@@ -189,9 +206,9 @@ void NameIndex(ExecutionContext& context, const Table& table, Index& index, std:
 }
 
 bool HasConstraint(const Table& table, std::string_view name) {
-  return HasCheck(table, name) || std::ranges::any_of(table.ListIndexes(), [name](const Index* index) {
-           return index->is_constraint && index->name == name;
-         });
+  return HasCheck(table, name) || std::ranges::count(table.foreign_keys, name, &ForeignKey::name) > 0 ||
+         std::ranges::any_of(table.ListIndexes(),
+                             [name](const Index* index) { return index->is_constraint && index->name == name; });
 }
 
 void CheckLacksConstraint(const Table& table, std::string_view name) {

@@ -14,6 +14,11 @@ struct DeclaredConstraint {
   const ast::Constraint* constraint;
   // The position of the column that it was declared on. Absent for a table constraint.
   std::optional<size_t> column;
+  // A column's constraint gets these from the clauses after it.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+
+  [[nodiscard]] bool IsForeignKey() const { return constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN; }
 };
 
 // A serial or identity column whose sequence is still to be created.

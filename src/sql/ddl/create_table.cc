@@ -2,6 +2,7 @@
 
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enum_types.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_builds.h"
@@ -25,6 +26,7 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
   std::vector<Index> unique_indexes;
   for (const DeclaredConstraint& declared : constraints) {
     CheckConstraintSyntax(*declared.constraint);
+    if (declared.IsForeignKey()) continue;
     if (declared.constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
       AddCheckConstraint(binder, table, *declared.constraint);
     } else if (declared.constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
@@ -97,6 +99,9 @@ void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
   for (Check& check : table.checks) check.oid = GenerateOid(context);
   if (table.HasPrimaryKey()) NameIndex(context, table, table.primary_key, "pkey");
   for (Index& index : table.indexes) NameIndex(context, table, index, "key");
+  for (const DeclaredConstraint& declared : declarations.constraints) {
+    if (declared.IsForeignKey()) AddForeignKey(context, table, declared);
+  }
   CreateTrees(context.transaction, table);
   StoreTable(context, table);
 }

@@ -50,7 +50,7 @@ void DropDependentParts(TableChange& change, Oid oid) {
     }
   }
   std::erase_if(table.checks, [oid](const Check& check) { return RefersTo(check.condition, oid); });
-  change.DropIndexesIf([oid](const Index& index) { return RefersTo(index, oid); });
+  change.DropIndexesIf([oid](const Index& index) { return RefersTo(index, oid); }, /*is_cascade=*/true);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "sql/catalog/type_names.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/enum_types.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/schemas.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
@@ -26,14 +27,18 @@ class ObjectDropper {
     for (const Index* index : table->ListIndexes())
       context_.catalog.EraseEntry(MakeRelationKey({table->schema, index->name}));
     context_.catalog.EraseEntry(table->key);
-    for (const Column& column : table->columns)
-      std::ranges::copy(column.owned_sequences, std::back_inserter(owned_sequences_));
+    dropped_tables_.push_back(*table);
     return true;
   }
 
-  // Follows the tables, because one of them may draw from another's sequence.
-  void DropOwnedSequences() {
-    for (const Oid oid : std::exchange(owned_sequences_, {})) DropOwnedSequence(context_, oid, is_cascade_);
+  // Follows all the tables, because they may refer to each other and to each other's sequences.
+  void DropDependentsOfTables() {
+    for (const Table& table : dropped_tables_) DropReferences(context_, table, std::nullopt, is_cascade_);
+    for (const Table& table : std::exchange(dropped_tables_, {})) {
+      for (const Column& column : table.columns) {
+        for (const Oid oid : column.owned_sequences) DropOwnedSequence(context_, oid, is_cascade_);
+      }
+    }
   }
 
   bool DropIndex(QualifiedName name) {
@@ -44,7 +49,7 @@ class ObjectDropper {
                   "cannot drop index {0} because constraint {0} on table {1} requires it", name.name, table->name);
     }
     TableChange change(context_, std::move(*table));
-    change.DropIndexesIf([name](const Index& index) { return index.name == name.name; });
+    change.DropIndexesIf([name](const Index& index) { return index.name == name.name; }, is_cascade_);
     change.Finish();
     return true;
   }
@@ -73,7 +78,7 @@ class ObjectDropper {
       }
     };
     drop_all(contents.tables, "Table", &ObjectDropper::DropTable);
-    DropOwnedSequences();
+    DropDependentsOfTables();
     drop_all(contents.sequences, "Sequence", &ObjectDropper::DropNamedSequence);
     drop_all(contents.types, "Type", &ObjectDropper::DropType);
     EraseSchema(context_, name.name);
@@ -83,7 +88,7 @@ class ObjectDropper {
  private:
   ExecutionContext& context_;
   const bool is_cascade_;
-  std::vector<Oid> owned_sequences_;
+  std::vector<Table> dropped_tables_;
 };
 
 struct DroppedKind {
@@ -135,13 +140,31 @@ void ExecuteDrop(Binder& binder, const ast::Drop& statement) {
       throw Error(kind.missing_sql_state, R"({} "{}" does not exist)", kind.name, name.name);
     }
   }
-  dropper.DropOwnedSequences();
+  dropper.DropDependentsOfTables();
 }
 
 void ExecuteTruncate(Binder& binder, const ast::Truncate& statement) {
   ExecutionContext& context = binder.GetContext();
+  std::vector<Table> tables;
+  const auto is_listed = [&tables](const Table& table) {
+    return std::ranges::count(tables, table.oid, &Table::oid) > 0;
+  };
   for (const ast::Node* node : HEXAD_AST_LIST(statement, relations)) {
     Table table = LockExistingTable(context, GetQualifiedName(*node->range_var));
+    if (!is_listed(table)) tables.push_back(std::move(table));
+  }
+  for (size_t index = 0; index < tables.size(); ++index) {  // NOLINT(modernize-loop-convert): it grows.
+    for (Table& other : LockReferencingTables(context, tables[index])) {
+      if (is_listed(other)) continue;
+      if (statement.behavior != PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE) {
+        throw Error(sql_state::kFeatureNotSupported,
+                    R"(cannot truncate table "{}" without table "{}", whose foreign key refers to it)",
+                    tables[index].name, other.name);
+      }
+      tables.push_back(std::move(other));
+    }
+  }
+  for (Table& table : tables) {
     DropTrees(context.transaction, table);
     CreateTrees(context.transaction, table);
     context.catalog.StoreTable(table);

@@ -95,6 +95,10 @@ bool RenameTablePart(ExecutionContext& context, const PgQuery__RenameStmt& state
     CheckLacksConstraint(*table, statement.newname);
     check->name = statement.newname;
     std::ranges::sort(table->checks, {}, &Check::name);
+  } else if (const auto key = std::ranges::find(table->foreign_keys, old_name, &ForeignKey::name);
+             key != table->foreign_keys.end()) {
+    CheckLacksConstraint(*table, statement.newname);
+    key->name = statement.newname;
   } else {
     RenameIndex(context, *table, *table->FindIndex(old_name), statement.newname);
   }
@@ -142,6 +146,8 @@ std::string& FindComment(Table& table, PgQuery__ObjectType kind, std::string_vie
   if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return table.FindIndex(name)->comment;
   if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) return table.columns[table.GetColumnIndex(name)].comment;
   if (!HasConstraint(table, name)) throw MakeUndefinedConstraintError(table, name);
+  const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
+  if (key != table.foreign_keys.end()) return key->comment;
   const auto check = std::ranges::find(table.checks, name, &Check::name);
   return check != table.checks.end() ? check->comment : table.FindIndex(name)->constraint_comment;
 }

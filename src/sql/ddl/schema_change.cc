@@ -84,9 +84,7 @@ std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionR
           const Table* current = context.catalog.GetPart(old_key)->FindTable(old_key);
           if (current != nullptr && current->oid == oid) return CopyTable(current);
           // It has been renamed or dropped.
-          const std::shared_ptr<const Catalog> latest = context.catalog.GetWhole();
-          const auto new_key = latest->relation_keys.find(oid);
-          return CopyTable(new_key == latest->relation_keys.end() ? nullptr : latest->FindTable(new_key->second));
+          return CopyTable(context.catalog.GetWhole()->FindTableByOid(oid));
         });
     if (table && predicate(*table)) tables.push_back(std::move(*table));
   }

@@ -92,6 +92,8 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
     case HEXAD_AST_KIND(COMMENT_STMT):
       GetObjectKind("COMMENT ON", root.comment_stmt->objtype);
       return make_plan("COMMENT", ExecuteComment, root.comment_stmt);
+    case HEXAD_AST_KIND(CONSTRAINTS_SET_STMT):
+      return PlanSetConstraints(session, *root.constraints_set_stmt);
     case HEXAD_AST_KIND(LOCK_STMT):
       return PlanLockTable(session, *root.lock_stmt);
     default:

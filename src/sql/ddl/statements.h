@@ -10,7 +10,8 @@
 
 namespace hexad::sql {
 
-// Returns null if `statement` is not one of these, or LOCK TABLE. Refuses what its syntax shows to be unsupported.
+// Returns null if `statement` is not one of these, LOCK TABLE or SET CONSTRAINTS. Refuses what its syntax shows to be
+// unsupported.
 std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const ParsedStatement& statement);
 
 // The table without its trees, sequences and generated index names.
@@ -44,6 +45,7 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
 void ExecuteChangeOwner(Binder& binder, const PgQuery__AlterOwnerStmt& statement);
 void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement);
 
+std::unique_ptr<Plan> PlanSetConstraints(const SessionState& session, const PgQuery__ConstraintsSetStmt& statement);
 std::unique_ptr<Plan> PlanLockTable(const SessionState& session, const PgQuery__LockStmt& statement);
 
 }  // namespace hexad::sql

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "sql/ddl/constraints.h"
+#include "sql/ddl/dependencies.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_builds.h"
 #include "sql/expression/coercion.h"
@@ -104,20 +105,33 @@ void TableChange::FillLastColumn() {
 void TableChange::DropColumn(size_t position, bool is_cascade) {
   const Column& column = table_.columns[position];
   std::erase_if(table_.checks, [position](const Check& check) { return UsesColumn(check.condition, position); });
-  DropIndexesIf([position](const Index& index) { return UsesColumn(index, position); });
+  std::erase_if(table_.foreign_keys,
+                [position](const ForeignKey& key) { return std::ranges::count(key.columns, position) > 0; });
+  DropIndexesIf([position](const Index& index) { return UsesColumn(index, position); }, is_cascade);
   for (const Oid oid : column.owned_sequences) DropSequenceLater(oid, is_cascade);
   table_.dropped_columns.insert(std::ranges::upper_bound(table_.dropped_columns, column.id, {}, &DroppedColumn::id),
                                 {column.id, column.type});
   table_.columns.erase(table_.columns.begin() + static_cast<ptrdiff_t>(position));
 
   table_.VisitExpressions([position](Expression& expression) { ShiftColumns(expression, position); });
+  for (ForeignKey& key : table_.foreign_keys) {
+    for (size_t& key_column : key.columns) key_column -= key_column > position ? 1 : 0;
+  }
   ShiftColumns(table_.primary_key, position);
   for (Index& index : table_.indexes) ShiftColumns(index, position);
 }
 
-void TableChange::DropIndexesIf(absl::FunctionRef<bool(const Index&)> predicate) {
+void TableChange::DropIndexesIf(absl::FunctionRef<bool(const Index&)> predicate, bool is_cascade) {
   const auto release_if_dropped = [&](const Index& index) {
     if (!predicate(index)) return false;
+    if (index.is_referenced) {
+      const auto is_reference = [&index](const ForeignKey& key) { return key.referenced_index == index.oid; };
+      if (std::erase_if(table_.foreign_keys, is_reference) > 0 && !is_cascade) {
+        ThrowDependentsExist(fmt::format("index {}", index.name),
+                             fmt::format("A foreign key of table {}", table_.name));
+      }
+      DropReferences(context_, old_table_, index.oid, is_cascade);
+    }
     context_.catalog.EraseEntry(MakeRelationKey({table_.schema, index.name}));
     return true;
   };
@@ -143,11 +157,27 @@ void TableChange::ConvertColumn(size_t position, Type type, Expression conversio
   RebindExpressions(previous_table, position);
   for (const Index* index : table_.ListIndexes()) CheckKeyTypes(table_, *index);
   if (is_in_place) return;
+  CheckColumnHasNoForeignKey(position);
   needs_rewrite_ = true;
   if (column.is_not_null) unvalidated_columns_.insert(column.id);
   for (const Check& check : table_.checks) {
     if (check.is_validated && UsesColumn(check.condition, position)) RequireValidation(check);
   }
+}
+
+void TableChange::CheckColumnHasNoForeignKey(size_t position) const {
+  const auto is_in_key = [&](const ForeignKey& key) {
+    return std::ranges::count(key.columns, position) > 0 ||
+           (key.referenced_table == table_.oid &&
+            std::ranges::count(key.referenced_column_ids, table_.columns[position].id) > 0);
+  };
+  const auto is_referenced = [&](const Index* index) {
+    return index->is_referenced && UsesColumn(*index, position) &&
+           !LockReferencingTables(context_, old_table_, index->oid).empty();
+  };
+  RejectFeatureIf(
+      std::ranges::any_of(table_.foreign_keys, is_in_key) || std::ranges::any_of(table_.ListIndexes(), is_referenced),
+      "a change of type that rewrites a column of a foreign key");
 }
 
 // As in PostgreSQL, an expression means what its text would mean with the new type.
@@ -210,6 +240,7 @@ void TableChange::Finish() {
     }
   }
   StoreTable(context_, table_);
+  for (const Oid oid : unvalidated_foreign_keys_) ValidateForeignKey(context_, oid);
   for (const auto& [oid, is_cascade] : dropped_sequences_) DropOwnedSequence(context_, oid, is_cascade);
 }
 

@@ -26,13 +26,15 @@ class TableChange {
   void FillLastColumn();
   // Also drops the checks and indexes that use it, and its sequences.
   void DropColumn(size_t position, bool is_cascade);
-  void DropIndexesIf(absl::FunctionRef<bool(const Index&)> predicate);
+  // Throws 2BP01 if a foreign key refers to one, or with `is_cascade` drops that too.
+  void DropIndexesIf(absl::FunctionRef<bool(const Index&)> predicate, bool is_cascade);
   // `conversion` computes the new value from a row of the old table.
   void ConvertColumn(size_t position, Type type, Expression conversion);
   void SetNotNull(size_t position);
   // `index` has a reserved name. The table has no primary key.
   void AddPrimaryKey(Index index);
   void RequireValidation(const Check& check) { unvalidated_checks_.insert(check.name); }
+  void RequireValidation(const ForeignKey& key) { unvalidated_foreign_keys_.push_back(key.oid); }
   // Once the table no longer refers to it.
   void DropSequenceLater(Oid oid, bool is_cascade) { dropped_sequences_.emplace_back(oid, is_cascade); }
 
@@ -41,6 +43,8 @@ class TableChange {
 
  private:
   void RebindExpressions(const Table& previous_table, size_t position);
+  // Throws 0A000 if a foreign key has the column on either side.
+  void CheckColumnHasNoForeignKey(size_t position) const;
   void RewriteRows();
   void ValidateStoredRows();
   // Throws 23502 or 23514.
@@ -55,6 +59,7 @@ class TableChange {
   // The ids of the columns that may hold a NULL although they are now NOT NULL.
   std::set<uint32_t> unvalidated_columns_;
   std::set<std::string> unvalidated_checks_;
+  std::vector<Oid> unvalidated_foreign_keys_;
   std::vector<std::pair<Oid, bool>> dropped_sequences_;
 };
 

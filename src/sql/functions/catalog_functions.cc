@@ -82,7 +82,7 @@ Value FormatConstraint(const Arguments& arguments) {
   }
   for (const ConstraintSummary& constraint :
        table == nullptr ? std::vector<ConstraintSummary>() : ListConstraints(*table)) {
-    if (constraint.oid == oid) return FormatConstraintDefinition(*table, constraint, GetOptions(arguments));
+    if (constraint.oid == oid) return FormatConstraintDefinition(*catalog, *table, constraint, GetOptions(arguments));
   }
   return {};
 }

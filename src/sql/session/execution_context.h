@@ -13,6 +13,7 @@
 namespace hexad::sql {
 
 struct Catalog;
+class ForeignKeyQueue;
 class PortalSet;
 class QueryState;
 class SessionCatalog;
@@ -37,6 +38,7 @@ struct ExecutionContext {
   ObjectResolver& object_resolver;
   ObjectResolver& cached_object_resolver;
   const PortalSet& portals;
+  ForeignKeyQueue& foreign_keys;
   Lsn last_commit_lsn;
   // For currval, by the sequence's OID, and for lastval.
   absl::flat_hash_map<Oid, int64_t> sequence_values;

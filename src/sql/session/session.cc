@@ -80,7 +80,8 @@ class SqlSession final : public Session {
                  .catalog = catalog_,
                  .object_resolver = object_resolver_,
                  .cached_object_resolver = cached_object_resolver_,
-                 .portals = portals_},
+                 .portals = portals_,
+                 .foreign_keys = foreign_keys_},
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
         unnamed_statement_memory_(shared.options.total_work_memory_bytes, shared.unnamed_statement_quota),
@@ -633,6 +634,7 @@ class SqlSession final : public Session {
     context_.parameters = portal.GetParameters();
     Plan& plan = *statement.plan;
     Outcome outcome = plan.Execute();
+    foreign_keys_.FinishStatement();
     if (outcome.rows != nullptr) {
       portal.SetRows(statement.plan, std::move(outcome.rows));
       return SendRows(portal, plan, row_limit);
@@ -700,6 +702,7 @@ class SqlSession final : public Session {
   CachedObjectResolver cached_object_resolver_{catalog_};
   PortalSet portals_;
   ExecutionContext context_;
+  ForeignKeyQueue foreign_keys_{context_};
   Parser parser_;
   RetainedMemory retained_memory_;
   UnnamedStatementMemory unnamed_statement_memory_;

@@ -69,6 +69,13 @@ void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
 }
 
 void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained) {
+  if (should_commit && context_.foreign_keys.HasDeferredChecks()) [[unlikely]] {
+    absl::Cleanup roll_back = [this] { EndEngineTransaction(/*should_commit=*/false, /*is_chained=*/false); };
+    context_.deadline = kNoDeadline;
+    context_.foreign_keys.RunDeferredChecks();
+    std::move(roll_back).Cancel();
+  }
+  context_.foreign_keys.EndTransaction();
   const TransactionModes modes = context_.settings.GetTransactionModes();
   context_.catalog.OnTransactionEnd();
   EraseSavepoints(savepoints_.begin());
@@ -156,6 +163,7 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
       .settings = settings,
       .is_read_only = context_.settings.GetTransactionModes().is_read_only,
       .total_settings_bytes = memory_share_.GetBytes(),
+      .foreign_keys = context_.foreign_keys.GetState(),
   });
 }
 
@@ -182,6 +190,7 @@ void TransactionBlock::EraseSavepoints(std::vector<Savepoint>::iterator first) {
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
   if (savepoint.engine_savepoint) context_.transaction.RollbackToSavepoint(*savepoint.engine_savepoint);
   context_.catalog.OnSavepointRollback();
+  context_.foreign_keys.RestoreState(savepoint.foreign_keys);
   context_.settings.RestoreState(savepoint.settings);
   context_.settings.GetTransactionModes().is_read_only = savepoint.is_read_only;
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/session/portal.h"
 
 namespace hexad::sql {
@@ -66,6 +67,7 @@ class TransactionBlock {
     bool is_read_only;
     // Of the settings that this savepoint and the earlier ones keep.
     size_t total_settings_bytes;
+    ForeignKeyQueue::State foreign_keys;
   };
 
   void StartTransaction();

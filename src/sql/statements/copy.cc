@@ -1,4 +1,5 @@
 #include "sql/access/table_writer.h"
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/ddl/bulk_copy.h"
 #include "sql/statements/copy_options.h"
 #include "sql/statements/write_plan.h"
@@ -58,6 +59,7 @@ class CopyFromPlan final : public WritePlan {
     Row row(table->columns.size());
     return TryRebuildWithRows(GetContext(), *table, GetRowCount(), [&]() -> const Row* {
       if (!ReadRow(reader, row, /*announces_row=*/false)) return nullptr;
+      QueueKeyChanges(GetContext(), *table, {}, row);
       OnRowWritten(row);
       return &row;
     });

@@ -54,6 +54,7 @@ std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(deletion, returning_list));
   for (const Expression& expression : returning.expressions) CollectColumns(expression, request.columns);
   for (const Index& index : table.indexes) index.CollectColumns(request.columns);
+  if (table.primary_key.is_referenced) table.primary_key.CollectColumns(request.columns);
   return std::make_unique<DeletePlan>(binder.GetContext(), table, std::move(request), std::move(returning));
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog_entry.h"
 #include "sql/parser/identifier.h"
 
 namespace hexad::sql {
@@ -76,18 +77,50 @@ std::vector<ConstraintSummary> ListConstraints(const Table& table) {
     });
     constraints.push_back({check.oid, check.name, "c", std::move(columns), check.comment, nullptr, &check});
   }
+  for (const ForeignKey& key : table.foreign_keys)
+    constraints.push_back({key.oid, key.name, "f", key.columns, key.comment, nullptr, nullptr, &key});
   return constraints;
 }
 
 bool HasConstraintWithoutIndex(const Table& table, Oid oid) {
-  return std::ranges::count(table.checks, oid, &Check::oid) > 0;
+  return std::ranges::count(table.checks, oid, &Check::oid) > 0 ||
+         std::ranges::count(table.foreign_keys, oid, &ForeignKey::oid) > 0;
 }
 
-std::string FormatConstraintDefinition(const Table& table, const ConstraintSummary& constraint,
+std::string_view FormatAction(ReferentialAction action) {
+  using enum ReferentialAction;
+  if (action == kSetNull || action == kSetDefault) return action == kSetNull ? "SET NULL" : "SET DEFAULT";
+  return action == kNoAction ? "NO ACTION" : action == kRestrict ? "RESTRICT" : "CASCADE";
+}
+
+std::vector<size_t> ListReferencedColumns(const Table& referenced_table, const ForeignKey& key) {
+  std::vector<size_t> columns;
+  columns.reserve(key.columns.size());
+  for (const uint32_t id : key.referenced_column_ids) {
+    columns.push_back(std::ranges::find(referenced_table.columns, id, &Column::id) - referenced_table.columns.begin());
+  }
+  return columns;
+}
+
+std::string FormatConstraintDefinition(const Catalog& catalog, const Table& table, const ConstraintSummary& constraint,
                                        const DeparseOptions& options) {
   if (const Check* check = constraint.check) {
     return fmt::format("CHECK ({}){}", FormatExpression(check->condition, table, options),
                        check->is_validated ? "" : " NOT VALID");
+  }
+  if (const ForeignKey* key = constraint.foreign_key) {
+    const Table& referenced_table = *catalog.FindTableByOid(key->referenced_table);
+    const auto format_action = [](std::string_view event, ReferentialAction action) {
+      return action == ReferentialAction::kNoAction ? "" : fmt::format(" ON {} {}", event, FormatAction(action));
+    };
+    const std::optional<std::string> visible_name =
+        options.context.resolver->FormatObjectName(TypeId::kRegclass, referenced_table.oid);
+    return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}{}{}", FormatColumnList(table, key->columns),
+                       visible_name.value_or(FormatQualifiedName(referenced_table.schema, referenced_table.name)),
+                       FormatColumnList(referenced_table, ListReferencedColumns(referenced_table, *key)),
+                       key->is_match_full ? " MATCH FULL" : "", format_action("UPDATE", key->on_update),
+                       format_action("DELETE", key->on_delete), key->is_deferrable ? " DEFERRABLE" : "",
+                       key->is_initially_deferred ? " INITIALLY DEFERRED" : "", key->is_validated ? "" : " NOT VALID");
   }
   const Index& index = *constraint.index;
   return fmt::format("{} {}{}{}", constraint.kind == "p" ? "PRIMARY KEY" : "UNIQUE",

@@ -10,6 +10,8 @@
 
 namespace hexad::sql {
 
+struct Catalog;
+
 // False for DEFAULT NULL, and for an identity column.
 bool HasDefault(const Column& column);
 
@@ -32,11 +34,16 @@ struct ConstraintSummary {
   // One of these is set.
   const Index* index = nullptr;
   const Check* check = nullptr;
+  const ForeignKey* foreign_key = nullptr;
 };
 std::vector<ConstraintSummary> ListConstraints(const Table& table);
 // For the constraints that Catalog::relation_keys does not lead to.
 bool HasConstraintWithoutIndex(const Table& table, Oid oid);
-std::string FormatConstraintDefinition(const Table& table, const ConstraintSummary& constraint,
+// Such as "SET NULL".
+std::string_view FormatAction(ReferentialAction action);
+// Positions in the referenced table's columns.
+std::vector<size_t> ListReferencedColumns(const Table& referenced_table, const ForeignKey& key);
+std::string FormatConstraintDefinition(const Catalog& catalog, const Table& table, const ConstraintSummary& constraint,
                                        const DeparseOptions& options);
 
 // What the columns of type pg_node_tree hold. pg_get_expr looks the expression up.

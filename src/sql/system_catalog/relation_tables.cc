@@ -32,6 +32,9 @@ void ListClasses(RowList& rows) {
     rows.SetFields({{"relam", kHeapMethodOid},
                     {"relhasindex", !table.ListIndexes().empty()},
                     {"relchecks", table.checks.size()},
+                    // Tools look for foreign keys only in such tables.
+                    {"relhastriggers",
+                     !table.foreign_keys.empty() || std::ranges::any_of(table.ListIndexes(), &Index::is_referenced)},
                     {"relreplident", "d"}});
     for (const Index* index : table.ListIndexes()) {
       AddRelation(rows, index->oid, table.schema, index->name, table.owner, "i",
@@ -171,6 +174,19 @@ void ListTableConstraints(RowList& rows) {
                    {"conkey", MakeOptionalValue(!constraint.columns.empty(),
                                                 MakeIntegerArray(ListColumnNumbers(table, constraint.columns)))}});
       if (constraint.index != nullptr) rows.SetFields({{"conindid", constraint.index->oid}});
+      if (const ForeignKey* foreign_key = constraint.foreign_key) {
+        const Table& referenced_table = *rows.catalog->FindTableByOid(foreign_key->referenced_table);
+        rows.SetFields({{"condeferrable", foreign_key->is_deferrable},
+                        {"condeferred", foreign_key->is_initially_deferred},
+                        {"convalidated", foreign_key->is_validated},
+                        {"conindid", foreign_key->referenced_index},
+                        {"confrelid", referenced_table.oid},
+                        {"confupdtype", std::string(1, static_cast<char>(foreign_key->on_update))},
+                        {"confdeltype", std::string(1, static_cast<char>(foreign_key->on_delete))},
+                        {"confmatchtype", foreign_key->is_match_full ? "f" : "s"},
+                        {"confkey", MakeIntegerArray(ListColumnNumbers(
+                                        referenced_table, ListReferencedColumns(referenced_table, *foreign_key)))}});
+      }
       if (constraint.check != nullptr) {
         rows.SetFields({{"convalidated", constraint.check->is_validated},
                         {"connoinherit", false},
@@ -224,6 +240,11 @@ void AddTableDependencies(RowList& rows, const Table& table) {
     for (const size_t column : constraint.columns)
       AddDependency(rows, address, {kPgClassOid, table.oid, table.columns[column].id}, "a");
     if (constraint.check != nullptr) AddExpressionDependencies(rows, address, constraint.check->condition);
+    if (const ForeignKey* key = constraint.foreign_key) {
+      AddDependency(rows, address, {kPgClassOid, key->referenced_index}, "n");
+      for (const uint32_t id : key->referenced_column_ids)
+        AddDependency(rows, address, {kPgClassOid, key->referenced_table, id}, "n");
+    }
   }
   for (const Index* index : table.ListIndexes()) {
     if (index->is_constraint) {

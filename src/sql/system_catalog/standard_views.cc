@@ -149,6 +149,10 @@ void ListTableConstraints(RowList& rows) {
     };
     for (const ConstraintSummary& constraint : ListConstraints(table)) {
       add_constraint(constraint.name, constraint.kind);
+      if (const ForeignKey* foreign_key = constraint.foreign_key) {
+        rows.SetFields({{"is_deferrable", FormatFlag(foreign_key->is_deferrable)},
+                        {"initially_deferred", FormatFlag(foreign_key->is_initially_deferred)}});
+      }
       if (constraint.kind == "u") rows.SetFields({{"nulls_distinct", FormatFlag(!constraint.index->are_nulls_equal)}});
     }
     for (const Column& column : table.columns) {
@@ -162,7 +166,8 @@ void ListCheckConstraints(RowList& rows) {
     for (const ConstraintSummary& constraint : ListConstraints(table)) {
       if (constraint.check == nullptr) continue;
       AddObject(rows, "constraint", table.schema, constraint.name);
-      const std::string definition = FormatConstraintDefinition(table, constraint, {rows.context.GetValueContext()});
+      const std::string definition =
+          FormatConstraintDefinition(*rows.catalog, table, constraint, {rows.context.GetValueContext()});
       rows.SetFields({{"check_clause", definition.substr(definition.find('('))}});
     }
     for (const Column& column : table.columns) {
@@ -180,6 +185,29 @@ void ListKeyColumns(RowList& rows) {
         AddConstraint(rows, table, constraint.name, table);
         rows.SetFields(
             {{"column_name", table.columns[constraint.columns[position]].name}, {"ordinal_position", position + 1}});
+        if (const ForeignKey* foreign_key = constraint.foreign_key) {
+          const Table& referenced_table = *rows.catalog->FindTableByOid(foreign_key->referenced_table);
+          const std::vector<size_t>& columns = referenced_table.GetIndexByOid(foreign_key->referenced_index).columns;
+          const size_t column = ListReferencedColumns(referenced_table, *foreign_key)[position];
+          rows.SetFields({{"position_in_unique_constraint", std::ranges::find(columns, column) - columns.begin() + 1}});
+        }
+      }
+    }
+  }
+}
+
+void ListForeignKeys(RowList& rows) {
+  for (const auto& [key, table] : rows.catalog->tables) {
+    for (const ForeignKey& foreign_key : table.foreign_keys) {
+      AddObject(rows, "constraint", table.schema, foreign_key.name);
+      rows.SetFields({{"match_option", foreign_key.is_match_full ? "FULL" : "NONE"},
+                      {"update_rule", FormatAction(foreign_key.on_update)},
+                      {"delete_rule", FormatAction(foreign_key.on_delete)}});
+      const Table& referenced_table = *rows.catalog->FindTableByOid(foreign_key.referenced_table);
+      if (const Index& index = referenced_table.GetIndexByOid(foreign_key.referenced_index); index.is_constraint) {
+        rows.SetFields({{"unique_constraint_catalog", rows.context.session_options.database},
+                        {"unique_constraint_schema", referenced_table.schema},
+                        {"unique_constraint_name", index.name}});
       }
     }
   }
@@ -188,9 +216,13 @@ void ListKeyColumns(RowList& rows) {
 void ListConstraintColumns(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     for (const ConstraintSummary& constraint : ListConstraints(table)) {
-      for (const size_t column : constraint.columns) {
-        AddConstraint(rows, table, constraint.name, table);
-        rows.SetFields({{"column_name", table.columns[column].name}});
+      const ForeignKey* foreign_key = constraint.foreign_key;
+      const Table& used_table =
+          foreign_key == nullptr ? table : *rows.catalog->FindTableByOid(foreign_key->referenced_table);
+      for (const size_t column :
+           foreign_key == nullptr ? constraint.columns : ListReferencedColumns(used_table, *foreign_key)) {
+        AddConstraint(rows, table, constraint.name, used_table);
+        rows.SetFields({{"column_name", used_table.columns[column].name}});
       }
     }
   }
@@ -242,7 +274,8 @@ constexpr auto kViews = std::to_array<SystemTableDefinition>({
     {13009, "referential_constraints",
      "constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name, "
      "unique_constraint_schema name, unique_constraint_name name, match_option varchar, update_rule varchar, "
-     "delete_rule varchar"},
+     "delete_rule varchar",
+     ListForeignKeys},
     {13010, "views",
      "table_catalog name, table_schema name, table_name name, view_definition varchar, check_option varchar, "
      "is_updatable varchar, is_insertable_into varchar, is_trigger_updatable varchar, is_trigger_deletable varchar, "

@@ -281,7 +281,6 @@ TEST(ParserTest, UnsupportedFeaturesAreNamed) {
       {"SELECT * FROM pg_statistic", "pg_statistic"},
       {"COPY t FROM STDIN (FORMAT binary)", "binary"},
       {"COPY t TO 'file'", "file"},
-      {"CREATE TABLE u (a int REFERENCES t)", "FOREIGN KEY"},
       {"CREATE TABLE u (a int UNIQUE DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE u (a int, UNIQUE (a) INITIALLY DEFERRED)", "DEFERRABLE"},
       {"CREATE TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "GENERATED"},

@@ -1,0 +1,247 @@
+#include "sql/constraints/foreign_key_enforcer.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "absl/cleanup/cleanup.h"
+#include "runtime/probe.h"
+#include "sql/access/table_writer.h"
+
+namespace hexad::sql {
+namespace {
+
+using engine::TreeLockMode;
+using enum ExpressionKind;
+
+// Applications use the spaces 1 and 2.
+constexpr uint8_t kKeyLockSpace = 3;
+// A transaction that needs more locks all the keys of an index at once.
+constexpr size_t kMaxKeyLockCount = 1000;
+
+// An index has two object locks: one that the writers of references share, and one that the removers of keys share. To
+// lock all its keys is to exclude the other side from its own. No OID has the highest bit.
+Oid GetSideLock(const Index& index, bool is_removal) { return is_removal ? index.oid | Oid{1} << 31 : index.oid; }
+
+void EncodeKey(const Relationship& relationship, const Row& values, std::string& key) {
+  key.clear();
+  for (size_t position = 0; position < values.size(); ++position) {
+    AppendKeyColumn(relationship.referenced_table.GetKeyType(relationship.referenced_index, position).id,
+                    values[position], key);
+  }
+}
+
+ScanRequest MakeScanRequest(const Relationship& relationship, bool locks_rows) {
+  Expression filter = MakeExpression(kAnd, {TypeId::kBoolean});
+  for (const size_t position : relationship.key_positions) {
+    const size_t column = relationship.key.columns[position];
+    const Type type{relationship.table.columns[column].type.id};
+    filter.operands.push_back(MakeExpression(kComparison, {TypeId::kBoolean}, Comparison::kEqual,
+                                             MakeExpression(kColumn, type, column),
+                                             MakeExpression(kParameter, type, filter.operands.size())));
+  }
+  return {.filter = std::move(filter),
+          .columns = ColumnSet(relationship.table.columns.size(), locks_rows),
+          .is_limited = true,
+          .locks_rows = locks_rows};
+}
+
+// For an update. The parameters are the old key, and then the new one.
+std::vector<Assignment> MakeAssignments(const Relationship& relationship, ReferentialAction action) {
+  std::vector<Assignment> assignments;
+  for (const size_t position : relationship.key_positions) {
+    const Column& column = relationship.table.columns[relationship.key.columns[position]];
+    Expression value =
+        action == ReferentialAction::kSetDefault ? GetDefaultValue(column) : Expression{.type = column.type};
+    if (action == ReferentialAction::kCascade) {
+      const Type key_type = relationship.referenced_table.GetKeyType(relationship.referenced_index, assignments.size());
+      value =
+          MakeExpression(kCast, column.type, CastContext::kAssignment,
+                         MakeExpression(kParameter, key_type, relationship.key_positions.size() + assignments.size()));
+    }
+    assignments.push_back({relationship.key.columns[position], std::move(value)});
+  }
+  return assignments;
+}
+
+// `values` are in the order of the referenced index.
+Error MakeViolation(const Relationship& relationship, const Row& values, bool is_removal, const ValueContext& context) {
+  const auto& [catalog, table, key, referenced_table, index, key_positions, reading_scan, locking_scan] = relationship;
+  std::vector<std::string_view> names(values.size());
+  std::vector<std::string> texts(values.size());
+  for (size_t position = 0; position < values.size(); ++position) {
+    const Column& column = referenced_table.columns[index.columns[position]];
+    names[key_positions[position]] =
+        is_removal ? column.name : table.columns[key.columns[key_positions[position]]].name;
+    texts[key_positions[position]] = FormatShownValue(column.type.id, values[position], context);
+  }
+  Error error =
+      is_removal
+          ? Error(sql_state::kForeignKeyViolation,
+                  R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+                  referenced_table.name, key.name, table.name)
+          : Error(sql_state::kForeignKeyViolation,
+                  R"(insert or update on table "{}" violates foreign key constraint "{}")", table.name, key.name);
+  error.detail = fmt::format(R"(Key ({})=({}) is {} table "{}".)", fmt::join(names, ", "), fmt::join(texts, ", "),
+                             is_removal ? "still referenced from" : "not present in",
+                             is_removal ? table.name : referenced_table.name);
+  error.schema_name = table.schema;
+  error.table_name = table.name;
+  error.constraint_name = key.name;
+  return error;
+}
+
+}  // namespace
+
+Row Relationship::ReorderForIndex(const Row& values) const {
+  Row reordered;
+  reordered.reserve(values.size());
+  for (const size_t position : key_positions) reordered.push_back(values[position]);
+  return reordered;
+}
+
+bool NeedsReferencedRow(const ForeignKey& key, const Row& values) {
+  return key.is_match_full ? !std::ranges::all_of(values, IsNull) : std::ranges::none_of(values, IsNull);
+}
+
+void ForeignKeyEnforcer::UpdateCatalog() {
+  for (uint64_t generation = 0; (generation = context_.catalog.GetGeneration()) != generation_;
+       generation_ = generation) {
+    relationships_.clear();
+    catalog_ = context_.catalog.GetWhole();
+  }
+}
+
+std::shared_ptr<Relationship> ForeignKeyEnforcer::FindRelationship(Oid oid) {
+  UpdateCatalog();
+  if (const auto entry = relationships_.find(oid); entry != relationships_.end()) return entry->second;
+  const auto table_oid = catalog_->foreign_key_tables.find(oid);
+  if (table_oid == catalog_->foreign_key_tables.end()) return nullptr;
+  const Table& table = *catalog_->FindTableByOid(table_oid->second);
+  const ForeignKey& key = *std::ranges::find(table.foreign_keys, oid, &ForeignKey::oid);
+  const Table& referenced_table = *catalog_->FindTableByOid(key.referenced_table);
+  const Index& index = referenced_table.GetIndexByOid(key.referenced_index);
+  auto relationship = std::make_shared<Relationship>(catalog_, table, key, referenced_table, index);
+  for (const size_t column : index.columns) {
+    const auto id = std::ranges::find(key.referenced_column_ids, referenced_table.columns[column].id);
+    relationship->key_positions.push_back(id - key.referenced_column_ids.begin());
+  }
+  return relationships_[oid] = std::move(relationship);
+}
+
+std::vector<Oid> ForeignKeyEnforcer::ListReferences(Oid index_oid) {
+  UpdateCatalog();
+  std::vector<Oid> oids;
+  for (auto entry = catalog_->index_references.lower_bound({index_oid, 0});
+       entry != catalog_->index_references.end() && entry->first == index_oid; ++entry) {
+    oids.push_back(entry->second);
+  }
+  return oids;
+}
+
+void ForeignKeyEnforcer::BeginStatement() {
+  context_.transaction.BeginStatement(engine::Isolation::kReadCommitted, context_.deadline,
+                                      context_.settings.GetValues().lock_timeout);
+}
+
+std::shared_ptr<Relationship> ForeignKeyEnforcer::LockRelationship(Oid oid, bool is_removal, TreeLockMode mode) {
+  BeginStatement();
+  for (std::optional<engine::TreeId> locked_tree;;) {
+    std::shared_ptr<Relationship> relationship = FindRelationship(oid);
+    if (relationship == nullptr) return nullptr;
+    const engine::TreeId tree = (is_removal ? relationship->table : relationship->referenced_table).primary_key.tree;
+    if (std::exchange(locked_tree, tree) == tree) return relationship;
+    context_.transaction.LockTree(tree, mode);
+    context_.transaction.ObserveExclusiveHolders(tree);
+  }
+}
+
+void ForeignKeyEnforcer::LockKey(const Relationship& relationship, const Row& values, bool is_removal) {
+  const Index& index = relationship.referenced_index;
+  context_.catalog.LockObject(GetSideLock(index, is_removal), TreeLockMode::kShared);
+  context_.catalog.ObserveExclusiveHolders(GetSideLock(index, is_removal));
+  if (++key_lock_count_ > kMaxKeyLockCount) {
+    RecordProbe("sql.key_locks_escalated");
+    context_.catalog.LockObject(GetSideLock(index, !is_removal), TreeLockMode::kWriteExclusive);
+  } else {
+    EncodeKey(relationship, values, key_);
+    // A collision costs a wait.
+    const auto hash = static_cast<int64_t>(std::hash<std::string>()(key_) + index.oid);
+    context_.transaction.AcquireAdvisoryLock({.space = kKeyLockSpace, .key = hash, .is_shared = !is_removal},
+                                             /*may_wait=*/true);
+  }
+  BeginStatement();
+}
+
+bool ForeignKeyEnforcer::HasReferencedRow(const Relationship& relationship, const Row& values) {
+  EncodeKey(relationship, values, key_);
+  return std::ranges::none_of(values, IsNull) && key_.size() <= engine::kMaxKeyBytes &&
+         context_.transaction.Get(relationship.referenced_index.tree, key_, stored_value_);
+}
+
+bool ForeignKeyEnforcer::HasReferencingRow(Relationship& relationship, const Row& values) {
+  const absl::Cleanup restore_parameters = [this, parameters = std::exchange(context_.parameters, values)] {
+    context_.parameters = parameters;
+  };
+  if (!relationship.reading_scan)
+    relationship.reading_scan.emplace(relationship.table, MakeScanRequest(relationship, false), context_);
+  TableScanner scanner(*relationship.reading_scan, context_);
+  scanner.Open(1);
+  return scanner.ReadRow();
+}
+
+void ForeignKeyEnforcer::CheckReferencedRow(const Relationship& relationship, const Row& values) {
+  const Row key_values = relationship.ReorderForIndex(values);
+  if (!HasReferencedRow(relationship, key_values))
+    throw MakeViolation(relationship, key_values, /*is_removal=*/false, context_.GetValueContext());
+}
+
+void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
+  const bool is_removal = change.kind == KeyChange::Kind::kKeyRemoved;
+  const std::shared_ptr<Relationship> relationship = LockRelationship(change.oid, is_removal, TreeLockMode::kRead);
+  if (relationship == nullptr) return;
+  const Row values = is_removal ? change.values : relationship->ReorderForIndex(change.values);
+  LockKey(*relationship, values, is_removal);
+  // The transaction may since have restored the key, or changed the row that referred to it.
+  if (HasReferencedRow(*relationship, values)) return;
+  if (std::ranges::none_of(values, IsNull) && !HasReferencingRow(*relationship, values)) return;
+  throw MakeViolation(*relationship, values, is_removal, context_.GetValueContext());
+}
+
+void ForeignKeyEnforcer::RunAction(Oid oid, ReferentialAction action, const KeyChange& change) {
+  const bool is_restricted = action == ReferentialAction::kRestrict;
+  const std::shared_ptr<Relationship> relationship =
+      LockRelationship(oid, /*is_removal=*/true, is_restricted ? TreeLockMode::kRead : TreeLockMode::kShared);
+  if (relationship == nullptr) return;
+  LockKey(*relationship, change.values, /*is_removal=*/true);
+  if (!is_restricted) return ChangeReferencingRows(*relationship, action, change);
+  if (HasReferencingRow(*relationship, change.values))
+    throw MakeViolation(*relationship, change.values, /*is_removal=*/true, context_.GetValueContext());
+}
+
+void ForeignKeyEnforcer::ChangeReferencingRows(Relationship& relationship, ReferentialAction action,
+                                               const KeyChange& change) {
+  Row parameters = change.values;
+  std::ranges::copy(change.new_values, std::back_inserter(parameters));
+  // The scan's snapshot must be the one that its locks are checked against.
+  const absl::Cleanup restore_context = [this, old_parameters = std::exchange(context_.parameters, parameters),
+                                         isolation =
+                                             std::exchange(context_.isolation, engine::Isolation::kReadCommitted)] {
+    context_.parameters = old_parameters;
+    context_.isolation = isolation;
+  };
+  context_.has_loaded_first_pages = false;
+  context_.transaction.HideLaterWrites();
+  if (!relationship.locking_scan)
+    relationship.locking_scan.emplace(relationship.table, MakeScanRequest(relationship, true), context_);
+  const bool deletes_rows = action == ReferentialAction::kCascade && change.kind == KeyChange::Kind::kKeyDeleted;
+  TableWriter writer(relationship.table, context_,
+                     deletes_rows ? std::vector<Assignment>() : MakeAssignments(relationship, action));
+  TableScanner scanner(*relationship.locking_scan, context_);
+  for (scanner.Open(); scanner.ReadLockedRow();) {
+    deletes_rows ? writer.DeleteRow(scanner.GetKey(), scanner.GetRow())
+                 : writer.UpdateRow(scanner.GetKey(), scanner.GetRow());
+  }
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,79 @@
+// Checks foreign keys, and runs their actions, on the latest committed rows and the transaction's own.
+//
+// Who writes a reference takes a shared lock on the referenced key, and who removes that key an exclusive one. Each
+// then reads what the earlier holders have committed. These locks are apart from the row's, so an update of other
+// columns never waits for them.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/access/table_scanner.h"
+#include "sql/catalog/catalog.h"
+#include "sql/constraints/foreign_key_queue.h"
+
+namespace hexad::sql {
+
+// A foreign key and its two tables.
+struct Relationship {
+  // Owns the definitions.
+  std::shared_ptr<const Catalog> catalog;
+  const Table& table;
+  const ForeignKey& key;
+  const Table& referenced_table;
+  const Index& referenced_index;
+  // For each column of that index, its position among the foreign key's columns.
+  std::vector<size_t> key_positions;
+  // These find the referencing rows, with the index's values as parameters. The second locks them.
+  std::optional<ScanPlan> reading_scan;
+  std::optional<ScanPlan> locking_scan;
+
+  // From the order of the foreign key's columns to that of the index.
+  [[nodiscard]] Row ReorderForIndex(const Row& values) const;
+};
+
+// False if the NULLs among `values` exempt their row.
+bool NeedsReferencedRow(const ForeignKey& key, const Row& values);
+
+// Its session's fiber owns it. Its methods ignore a foreign key that has been dropped.
+class ForeignKeyEnforcer {
+ public:
+  explicit ForeignKeyEnforcer(ExecutionContext& context) : context_(context) {}
+
+  // Returns null if there is no foreign key with `oid`.
+  std::shared_ptr<Relationship> FindRelationship(Oid oid);
+  // The OIDs of the foreign keys that refer to an index, in order of creation.
+  std::vector<Oid> ListReferences(Oid index_oid);
+
+  // For kReferenceWritten and kKeyRemoved. Throws 23503.
+  void CheckChange(const KeyChange& change);
+  // For kKeyDeleted and kKeyUpdated, and any action but kNoAction.
+  void RunAction(Oid oid, ReferentialAction action, const KeyChange& change);
+  // Throws 23503 unless the statement's snapshot has the row that `values`, of the foreign key's columns, refer to.
+  void CheckReferencedRow(const Relationship& relationship, const Row& values);
+
+  void EndTransaction() { key_lock_count_ = 0; }
+
+ private:
+  void UpdateCatalog();
+  // Locks the table that is read or written. Returns null if the foreign key is gone.
+  std::shared_ptr<Relationship> LockRelationship(Oid oid, bool is_removal, engine::TreeLockMode mode);
+  // The methods below take values in the order of the referenced index. This one also starts a new snapshot.
+  void LockKey(const Relationship& relationship, const Row& values, bool is_removal);
+  bool HasReferencedRow(const Relationship& relationship, const Row& values);
+  bool HasReferencingRow(Relationship& relationship, const Row& values);
+  void ChangeReferencingRows(Relationship& relationship, ReferentialAction action, const KeyChange& change);
+  void BeginStatement();
+
+  ExecutionContext& context_;
+  // These three are of `generation_`.
+  uint64_t generation_ = 0;
+  std::shared_ptr<const Catalog> catalog_;
+  absl::flat_hash_map<Oid, std::shared_ptr<Relationship>> relationships_;
+  size_t key_lock_count_ = 0;
+  std::string key_;
+  std::string stored_value_;
+};
+
+}  // namespace hexad::sql
