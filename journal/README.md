@@ -21,6 +21,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Tracking durable points](decisions/durable_points.md)
 - [etcd members with old disks](decisions/etcd_members.md)
 - [Testing the whole fault model](decisions/fault_model_testing.md)
+- [Foreign keys beside hot accounts](decisions/foreign_keys.md)
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
 - [I/O model](decisions/io_model.md)
@@ -256,6 +257,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
 - [The system views and error fields gave wrong metadata](bugs/wrong_metadata.md)
+- [An undurable schema change held the reads of every table](bugs/undurable_schema_change_blocks_all_reads.md)
 
 ### Status and verification
 

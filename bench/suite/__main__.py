@@ -20,6 +20,7 @@ from harness import BINARY, REPOSITORY
 from . import fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, table_scenarios, throughput_scenarios
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
+from .schema_scenarios import measure_identity_keys, measure_online_index, measure_outbox
 
 SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "floor": throughput_scenarios.measure_floor,
@@ -37,6 +38,9 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "large": peer_scenarios.measure_large_ledger,
     "tables": table_scenarios.measure_table_workloads,
     "cold": table_scenarios.measure_cold_reads,
+    "identity": measure_identity_keys,
+    "outbox": measure_outbox,
+    "index": measure_online_index,
     "settlement": throughput_scenarios.measure_settlement,
     "connections": throughput_scenarios.measure_connections,
     "overload": throughput_scenarios.measure_overload,

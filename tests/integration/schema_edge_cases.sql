@@ -239,3 +239,60 @@ SELECT '{1,2}'::int[] || 3::bigint, '{abc}'::varchar(2)[], '{1.25}'::numeric(3,1
 DROP SCHEMA public CASCADE
 CREATE TABLE homeless (a int)
 CREATE SCHEMA public
+CREATE TABLE parent (id int PRIMARY KEY, code text, region text, note text, UNIQUE (code, region))
+CREATE TABLE bad (a int REFERENCES absent)
+CREATE TABLE bad (a text REFERENCES parent)
+CREATE TABLE bad (a text REFERENCES parent (note))
+CREATE TABLE bad (a int, b int, FOREIGN KEY (a, b) REFERENCES parent)
+CREATE TABLE bad (a int REFERENCES bad)
+CREATE TABLE child (id int PRIMARY KEY, parent_id bigint REFERENCES parent DEFERRABLE, region varchar(5), code text, FOREIGN KEY (region, code) REFERENCES parent (region, code) MATCH FULL ON UPDATE CASCADE ON DELETE SET NULL)
+SELECT conname::text, pg_get_constraintdef(oid), confkey, confupdtype, condeferrable, confrelid::regclass FROM pg_constraint WHERE contype = 'f' ORDER BY 1
+SELECT constraint_name::text, unique_constraint_name::text, match_option::text, update_rule::text, delete_rule::text FROM information_schema.referential_constraints ORDER BY 1
+SELECT column_name::text, position_in_unique_constraint::int FROM information_schema.key_column_usage WHERE constraint_name = 'child_region_code_fkey' ORDER BY 1
+INSERT INTO parent VALUES (1, 'a', 'eu'), (2, 'b', 'us')
+INSERT INTO child VALUES (1, 1, 'eu', 'a'), (2, NULL, NULL, NULL)
+INSERT INTO child VALUES (3, 1, 'eu', NULL)
+INSERT INTO child VALUES (3, 5000000000)
+UPDATE parent SET region = 'too long' WHERE id = 1
+UPDATE parent SET region = 'uk' WHERE id = 1
+SELECT * FROM child ORDER BY id
+BEGIN; SET CONSTRAINTS child_parent_id_fkey DEFERRED; INSERT INTO child VALUES (3, 3); SAVEPOINT s; INSERT INTO parent VALUES (3); SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s
+COMMIT
+BEGIN; SET CONSTRAINTS ALL DEFERRED; DELETE FROM parent WHERE id = 1; INSERT INTO parent VALUES (1); INSERT INTO child VALUES (3, 3); DELETE FROM child WHERE id = 3; COMMIT
+SELECT * FROM child ORDER BY id
+BEGIN; SET CONSTRAINTS child_region_code_fkey DEFERRED
+ROLLBACK
+SET CONSTRAINTS absent IMMEDIATE
+WITH inserted AS (INSERT INTO child VALUES (4, 4) RETURNING parent_id) INSERT INTO parent SELECT parent_id FROM inserted
+DELETE FROM parent USING child WHERE parent.id = child.parent_id AND child.id = 4
+TRUNCATE parent
+DROP TABLE parent
+ALTER TABLE parent DROP CONSTRAINT parent_pkey
+ALTER TABLE parent DROP code
+ALTER TABLE parent DROP code CASCADE
+ALTER TABLE parent ALTER id TYPE bigint, ADD boss int REFERENCES parent ON DELETE CASCADE
+ALTER TABLE parent RENAME TO account
+ALTER TABLE child RENAME CONSTRAINT child_parent_id_fkey TO owner
+COMMENT ON CONSTRAINT owner ON child IS 'x'
+INSERT INTO child VALUES (9, 9)
+INSERT INTO account (id, boss) VALUES (12, 11), (11, 10), (10, 10)
+DELETE FROM account WHERE id = 10
+SELECT id FROM account ORDER BY id
+ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES account (id) ON DELETE RESTRICT, ADD other int DEFAULT 7 REFERENCES account
+INSERT INTO child VALUES (8)
+ALTER TABLE child ADD CONSTRAINT late FOREIGN KEY (id) REFERENCES account NOT VALID
+ALTER TABLE child VALIDATE CONSTRAINT late
+DELETE FROM child WHERE id = 8
+ALTER TABLE child VALIDATE CONSTRAINT late
+ALTER TABLE child DROP CONSTRAINT late
+INSERT INTO account (id) SELECT generate_series(100, 2000)
+INSERT INTO child SELECT id, id FROM account WHERE id >= 100
+DELETE FROM account WHERE id >= 1999
+TRUNCATE account CASCADE
+SELECT count(*) FROM child
+DROP TABLE account CASCADE
+INSERT INTO child VALUES (9, 9)
+CREATE TABLE mutual (id int PRIMARY KEY REFERENCES child INITIALLY DEFERRED)
+ALTER TABLE child ADD FOREIGN KEY (parent_id) REFERENCES mutual NOT VALID
+INSERT INTO mutual VALUES (1)
+DROP TABLE child, mutual

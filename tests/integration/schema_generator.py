@@ -140,6 +140,40 @@ class SchemaChangeGenerator:
         return Statement(f"SELECT * FROM t{where} ORDER BY {order}, id{limit}", is_ordered=True), self.column_types
 
 
+class ForeignKeyGenerator:
+    """Changes three tables, each of which refers to the one before it with random actions."""
+
+    ACTIONS = ["NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT"]
+    TABLE_COUNT = 3
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+
+    def list_setup_statements(self):
+        statements = ["CREATE TABLE t0 (id int PRIMARY KEY, ref int UNIQUE)"]
+        for number in range(1, self.TABLE_COUNT):
+            on_delete, on_update = self.random.choices(self.ACTIONS, k=2)
+            deferral = self.random.choice(["", "DEFERRABLE", "DEFERRABLE INITIALLY DEFERRED"])
+            column = self.random.choice(["id", "ref"]) if number == 1 else "id"
+            statements.append(f"CREATE TABLE t{number} (id int PRIMARY KEY, ref bigint DEFAULT 1 REFERENCES "
+                              f"t{number - 1} ({column}) ON DELETE {on_delete} ON UPDATE {on_update} {deferral})")
+            if self.random.random() < 0.5:
+                statements.append(f"CREATE INDEX ON t{number} (ref)")
+        return statements
+
+    def generate_statement(self):
+        table = f"t{self.random.randrange(self.TABLE_COUNT)}"
+        first, second = (f"{MARK}{self.random.randrange(6)}{MARK}" for _ in range(2))
+        insertion = f"INSERT INTO {table} VALUES ({first}, {self.random.choice([second, second, 'NULL'])})"
+        return Statement(self.random.choice([
+            insertion, insertion, insertion, f"{insertion} ON CONFLICT (id) DO UPDATE SET ref = excluded.ref",
+            f"UPDATE {table} SET {self.random.choice(['id', 'ref'])} = {first} WHERE id = {second}",
+            f"DELETE FROM {table} WHERE id = {first}", f"DELETE FROM {table} WHERE ref = {first}",
+            f"SELECT * FROM {table}",
+            self.random.choice(["BEGIN", "BEGIN; SET CONSTRAINTS ALL DEFERRED", "COMMIT", "COMMIT",
+                                "SET CONSTRAINTS ALL IMMEDIATE"])]))
+
+
 JSON_KEYS = ["a", "b", "ab", "", "0", "1", "-1", "é", 'q"']
 INTERVAL_UNITS = ["us", "ms", "s", "seconds", "min", "m", "h", "hours", "day", "days", "weeks", "mon", "months", "year",
                   "decades", "c", "millennium"]

@@ -9,8 +9,9 @@ import subprocess
 import sys
 
 import pytest
+from psycopg import pq
 
-from schema_generator import SchemaChangeGenerator, ValueExpressionGenerator
+from schema_generator import ForeignKeyGenerator, SchemaChangeGenerator, ValueExpressionGenerator
 from sql_client import SqlClient, create_reference_database
 from sql_generator import Statement
 from test_sql_differential import normalize_response
@@ -73,6 +74,21 @@ def test_random_schema_changes_match_postgres(clients, seed):
             generator.column_types = column_types
             success_count += 1
     assert success_count > STATEMENTS_PER_SEED / 3
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_foreign_key_changes_match_postgres(clients, seed):
+    generator = ForeignKeyGenerator(seed)
+    for text in generator.list_setup_statements():
+        assert compare_responses(clients, Statement(text)).sql_state is None
+    sql_states = set()
+    for index in range(STATEMENTS_PER_SEED):
+        statement = generator.generate_statement()
+        response = compare_responses(clients, statement, is_prepared=index % 2 == 0 and ";" not in statement.get_text())
+        sql_states.add(response.sql_state)
+        if response.transaction_status == pq.TransactionStatus.INERROR:
+            compare_responses(clients, Statement("ROLLBACK"))
+    assert sql_states >= {None, "23503"}
 
 
 @pytest.mark.parametrize("seed", SEEDS)

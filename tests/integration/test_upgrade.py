@@ -22,6 +22,20 @@ def stopped_cluster(tmp_path):
     new_cluster.destroy_cluster()
 
 
+def alter_archived_table(connection):
+    """The earlier builds stored no column ids, and ALTER TABLE does not rewrite their rows."""
+    expected_rows = connection.execute("SELECT id, name, amount, 'new' FROM typed ORDER BY id").fetchall()
+    connection.execute("ALTER TABLE typed DROP COLUMN large, ADD COLUMN large text NOT NULL DEFAULT 'new'")
+    connection.execute("ALTER TABLE typed RENAME COLUMN amount TO balance")
+    assert connection.execute("SELECT id, name, balance, large FROM typed ORDER BY id").fetchall() == expected_rows
+    with pytest.raises(psycopg.errors.CheckViolation):
+        connection.execute("UPDATE typed SET balance = -1001 WHERE id = 1001")
+    connection.execute("CREATE INDEX CONCURRENTLY ON typed (large, balance)")
+    query = "SELECT count(*) FROM typed WHERE large = 'new'"
+    assert connection.execute(query).fetchone() == (len(expected_rows),)
+    connection.execute("ALTER TABLE typed RENAME COLUMN balance TO amount")
+
+
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name.removesuffix(".tar.xz"))
 def test_data_of_earlier_build_opens(stopped_cluster, archive):
     cluster = stopped_cluster
@@ -50,6 +64,7 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
         (keyless_count,) = connection.execute("SELECT count(*) FROM keyless").fetchone()
         write_rows(cluster, 9000)
         assert connection.execute("SELECT count(*) FROM keyless").fetchone() == (keyless_count + 300,)
+        alter_archived_table(connection)
 
     assert "--proxies 1` adds one" in cluster.run_command("dsn", "--proxy", check=False).stderr
     cluster.bring_up("--proxies", 1)

@@ -439,6 +439,52 @@ TEST(ConcurrentIndexTest, FailoverAtAnyMomentLeavesNoWrongIndexAndNoLeakedPage) 
   }
 }
 
+TEST(ForeignKeyTest, ReferenceAndRemovalWaitForEachOtherButNotForABalanceUpdate) {
+  // Beyond 1,000 keys, a transaction locks them all.
+  for (const int last_id : {1, 1500}) {
+    RunWithServer([last_id](TestServer& server) {
+      TestClient writer(server);
+      TestClient remover(server);
+      CreateNumberedTable(writer, 1501);
+      writer.Query("CREATE TABLE entries (account int REFERENCES t)");
+      // Neither may miss the other's commit while it is not durable.
+      server.storage.SetDurabilityPaused(true);
+      const auto expect_wait_and_violation = [](TestClient& holder, TestClient& waiter, const std::string& query) {
+        std::string response;
+        waiter.StartQuery(query, response);
+        EXPECT_EQ(response, "") << query;
+        holder.Query("COMMIT");
+        Sleep(100ms);
+        EXPECT_EQ(response, "23503") << query;
+      };
+      writer.Query(fmt::format("BEGIN; INSERT INTO entries SELECT generate_series(1, {})", last_id));
+      EXPECT_EQ(remover.Query(fmt::format("UPDATE t SET k = 0 WHERE id = {}", last_id)), "UPDATE 1");
+      expect_wait_and_violation(writer, remover, fmt::format("DELETE FROM t WHERE id = {}", last_id));
+
+      remover.Query("DELETE FROM entries");
+      EXPECT_EQ(remover.Query(fmt::format("BEGIN; DELETE FROM t WHERE id <= {}", last_id)),
+                fmt::format("DELETE {}", last_id));
+      TestClient late_writer(server);
+      expect_wait_and_violation(remover, late_writer, fmt::format("INSERT INTO entries VALUES ({})", last_id));
+    });
+  }
+}
+
+TEST(ForeignKeyTest, OldSnapshotNeitherOrphansNorMissesARow) {
+  RunWithServer([](TestServer& server) {
+    TestClient old(server);
+    TestClient other(server);
+    CreateNumberedTable(other, 2);
+    other.Query("CREATE TABLE entries (account int REFERENCES t)");
+    for (const auto& [change, query] : {std::pair("DELETE FROM t WHERE id = 1", "INSERT INTO entries VALUES (1)"),
+                                        std::pair("INSERT INTO entries VALUES (2)", "DELETE FROM t WHERE id = 2")}) {
+      old.Query("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");
+      other.Query(change);
+      EXPECT_EQ(old.Query(query), "23503") << query;
+    }
+  });
+}
+
 TEST(LiveSchemaTest, ValidationLetsWritersContinue) {
   RunWithServer([](TestServer& server) {
     TestClient validator(server);
