@@ -122,6 +122,7 @@ TEST(LiveSchemaTest, UndurableChangeHoldsOnlyTheReadsOfItsOwnTable) {
     server.storage.SetDurabilityPaused(true);
     EXPECT_EQ(owner.Query("TRUNCATE changed; ALTER TABLE changed ADD a int"), "ALTER TABLE");
     EXPECT_EQ(reader.Execute(*reader.Bind(statement)), "1,a");
+    reader.GetSession().CommitImplicitTransaction();
     EXPECT_EQ(reader.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM t WHERE k = -1"), "1");
     EXPECT_TRUE(CanReleaseOutput(server, reader));
 
@@ -433,7 +434,7 @@ TEST(ConcurrentIndexTest, FailoverAtAnyMomentLeavesNoWrongIndexAndNoLeakedPage) 
       EXPECT_EQ(client.Query("UPDATE t SET k = -1 WHERE id = 0"), "UPDATE 1");
       ExpectIndexMatchesTable(client);
       EXPECT_EQ(client.Query("DROP TABLE t"), "DROP TABLE");
-      EXPECT_THAT(VerifyContents(*server), testing::HasSubstr("2 trees"));
+      EXPECT_THAT(VerifyContents(*server), testing::StartsWith("0 trees, 0 entries, 0 pages, 0 dropped trees"));
     };
     RunWithServer(fail_during_build, {}, kSmallTransactions);
   }
