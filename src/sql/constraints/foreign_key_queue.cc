@@ -78,10 +78,13 @@ void ForeignKeyQueue::ProcessChange(const KeyChange& change) {
     if (relationship == nullptr) continue;
     const ReferentialAction action =
         change.kind == kKeyDeleted ? relationship->key.on_delete : relationship->key.on_update;
-    if (action != ReferentialAction::kNoAction) enforcer_->RunAction(oid, action, change);
-    if (action == ReferentialAction::kNoAction || action == ReferentialAction::kSetDefault) {
+    if (action == ReferentialAction::kNoAction) {
       CheckOrDefer({kKeyRemoved, oid, change.values}, relationship->key);
+      continue;
     }
+    enforcer_->RunAction(oid, action, change);
+    // The default may be the removed key. As in PostgreSQL, this check is never deferred.
+    if (action == ReferentialAction::kSetDefault) enforcer_->CheckChange({kKeyRemoved, oid, change.values});
   }
 }
 
