@@ -121,10 +121,11 @@ class SessionCatalog {
     }
   }
   const std::shared_ptr<const Catalog>& ObserveUse(const std::shared_ptr<const Catalog>& catalog) {
-    if (catalog->change_lsn == Lsn()) return catalog;
-    transaction_.ObserveCatalogChange(catalog->change_lsn);
-    stamp_.change_lsn = std::max(stamp_.change_lsn, catalog->change_lsn);
-    return catalog;
+    if (catalog->change_lsn != Lsn()) {
+      transaction_.ObserveCatalogChange(catalog->change_lsn);
+      stamp_.change_lsn = std::max(stamp_.change_lsn, catalog->change_lsn);
+    }
+    return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter): callers use it within their expression.
   }
   void UpdateSearchPath() {
     UpdateVersion();

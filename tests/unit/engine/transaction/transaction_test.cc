@@ -279,7 +279,7 @@ TEST_F(StampWraparoundTest, ReinsertedRowConflicts) {
   });
 }
 
-TEST_F(TransactionTest, SnapshotsFollowUndurableSchemaChangesAndExclusiveLocks) {
+TEST_F(TransactionTest, SnapshotsFollowObservedSchemaChangesAndExclusiveLocks) {
   RunTest([&] {
     const auto old_reader = writer->Begin(Isolation::kRepeatableRead);
     const uint64_t old_version = old_reader->GetCatalogVersion();
@@ -290,9 +290,14 @@ TEST_F(TransactionTest, SnapshotsFollowUndurableSchemaChangesAndExclusiveLocks) 
       transaction.Put(index, "key", "");
       transaction.Put(kCatalogTree, "index", "");
     });
-    EXPECT_EQ(CountEntries(*writer->Begin(), index), 1);
-    EXPECT_NE(old_reader->GetCatalogVersion(), old_version);
+    const auto new_reader = writer->Begin();
     Lsn change_lsn;
+    std::string entry;
+    EXPECT_TRUE(new_reader->GetCatalogEntry("index", entry, change_lsn));
+    new_reader->ObserveCatalogChange(change_lsn);
+    EXPECT_EQ(CountEntries(*new_reader, index), 1);
+    EXPECT_EQ(CountEntries(*writer->Begin(), index), 0) << "a snapshot that has not observed the change is durable";
+    EXPECT_NE(old_reader->GetCatalogVersion(), old_version);
     EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog(change_lsn)).size(), 1);
     EXPECT_FALSE(old_reader->ExistsAtSnapshot(index));
     EXPECT_EQ(CountEntries(*old_reader, index), 0);
