@@ -124,17 +124,17 @@ class ClusterVolume final : public Volume {
 
   absl::Status CheckWriteAvailability() override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeRoleError() : log_writer->CheckWriteAvailability();
+    return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().CheckWriteAvailability();
   }
 
   absl::Status CheckSpace() override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeRoleError() : log_writer->CheckSpace();
+    return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().CheckSpace();
   }
 
   absl::Status AdmitWrite(TimePoint deadline) override {
     LogWriter* log_writer = FindLogWriter();
-    return log_writer == nullptr ? MakeRoleError() : log_writer->AdmitWrite(deadline);
+    return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().AdmitWrite(deadline);
   }
 
   absl::StatusOr<LsnRange> TryAppend(const RedoTransaction& transaction) override {
@@ -290,14 +290,17 @@ class ClusterVolume final : public Volume {
         [this](const pb::OpenForwardedStream& request, Channel& channel) {
           return follower_->ForwardRedo(request, channel);
         });
-    AddLogServiceHandlers(
-        rpc_server_, backlog_,
-        {.is_attached_replica = [this] { return follower_->IsAttached(); },
-         .is_writer = [this] { return FindLogWriter() != nullptr && FindTerm()->IsServing(); },
-         .append_empty_commit = [this] { FindTerm()->AppendEmptyCommit(); },
-         .get_durable_lsn = [this] { return GetDurableLsn(); },
-         // The positions rise before the durable LSN does, and a braced list is evaluated in order.
-         .get_segment_lsns = [this] { return std::pair{GetDurableLsn(), state_.segment_positions.ListPositions()}; }});
+    AddLogServiceHandlers(rpc_server_, backlog_,
+                          {.is_attached_replica = [this] { return follower_->IsAttached(); },
+                           .is_writer = [this] { return FindLogWriter() != nullptr && FindTerm()->IsServing(); },
+                           .append_empty_commit = [this] { FindTerm()->AppendEmptyCommit(); },
+                           .get_durable_lsn = [this] { return GetDurableLsn(); },
+                           // The positions rise before the readable LSN does, and a braced list is evaluated in order.
+                           .get_segment_lsns =
+                               [this] {
+                                 return std::pair{state_.tail_index.GetReadableLsn(GetDurableLsn()),
+                                                  state_.segment_positions.ListPositions()};
+                               }});
     if (peer_service_ != nullptr) peer_service_->AddHandlers(rpc_server_, [this] { return GetServerView(); });
     const VolumeOptions& options = state_.options;
     const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;
@@ -350,7 +353,8 @@ class ClusterVolume final : public Volume {
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
-  RedoBacklog backlog_{state_.commit_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
+  RedoBacklog backlog_{state_.commit_lsn, state_.tail_index, state_.options.replica_backlog_bytes,
+                       state_.options.heartbeat_period};
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.
   std::optional<WriterTerm> term_;

@@ -24,6 +24,7 @@ controller::ControllerOptions CreateSmallControllerOptions() {
   options.repair.joint_timeout = 5s;
   options.repair.replacement_delay = 1s;
   options.repair.stall_timeout = 2s;
+  options.repair.outage_stall_timeout = 1s;
   options.repair.site_outage_delay = 500ms;
   options.repair.site_return_delay = 500ms;
   options.repair.rebalance_delay = 1s;
@@ -44,6 +45,10 @@ volume::VolumeOptions CreateSmallVolumeOptions() {
   options.max_queue_bytes = 64 * kKiB;
   options.replica_backlog_bytes = 128 * kKiB;
   options.max_batch_bytes = 16 * kKiB;
+  options.may_use_log_segment = true;
+  options.max_undistributed_bytes = 2048 * kKiB;
+  options.max_undistributed_age = 1500ms;
+  options.spare_duration = 1s;
   return options;
 }
 
@@ -170,6 +175,9 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.max_cut_count = random.DrawChoice({2, 1024});
   configuration.has_shadow_log = true;
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
+  configuration.log_nodes_per_site = random.DrawChoice({0, 0, 0, 3, 3, 4});
+  volume.mark_interval = random.DrawChoice<Duration>({2ms, 50ms, 50ms, 200ms});
+  volume.max_undistributed_bytes = random.DrawChoice({32 * kKiB, 2048 * kKiB});
   return configuration;
 }
 
