@@ -90,8 +90,15 @@ uint64_t SessionTransaction::GetCatalogVersion() {
     const Lsn snapshot_lsn = GetStatementSnapshot().GetLsn();
     return std::min(snapshot_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
   }
-  RecordObservation(Lsn());
-  return engine_.snapshots.GetSchemaLsn().GetValue();
+  const Lsn schema_lsn = engine_.snapshots.GetSchemaLsn();
+  if (!transaction_snapshot_.IsHeld() || schema_lsn > observed_lsn_ || engine_.role == Role::kDeposed) {
+    RecordObservation(Lsn());
+  }
+  return schema_lsn.GetValue();
+}
+
+void SessionTransaction::ObserveLatestCatalog() {
+  if (is_writer_) RecordObservation(engine_.snapshots.GetSchemaLsn());
 }
 
 std::unique_ptr<Cursor> SessionTransaction::ScanCatalog(Lsn& change_lsn) {
