@@ -5,10 +5,13 @@ HEXAD_SCHEMA_SEEDS=FIRST:COUNT chooses the seeds.
 
 import os
 import pathlib
+import subprocess
+import sys
 
 import pytest
+from psycopg import pq
 
-from schema_generator import SchemaChangeGenerator, ValueExpressionGenerator
+from schema_generator import ForeignKeyGenerator, SchemaChangeGenerator, ValueExpressionGenerator
 from sql_client import SqlClient, create_reference_database
 from sql_generator import Statement
 from test_sql_differential import normalize_response
@@ -74,6 +77,21 @@ def test_random_schema_changes_match_postgres(clients, seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_random_foreign_key_changes_match_postgres(clients, seed):
+    generator = ForeignKeyGenerator(seed)
+    for text in generator.list_setup_statements():
+        assert compare_responses(clients, Statement(text)).sql_state is None
+    sql_states = set()
+    for index in range(STATEMENTS_PER_SEED):
+        statement = generator.generate_statement()
+        response = compare_responses(clients, statement, is_prepared=index % 2 == 0 and ";" not in statement.get_text())
+        sql_states.add(response.sql_state)
+        if response.transaction_status == pq.TransactionStatus.INERROR:
+            compare_responses(clients, Statement("ROLLBACK"))
+    assert sql_states >= {None, "23503"}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_random_value_expressions_match_postgres(clients, seed):
     generator = ValueExpressionGenerator(seed)
     compare_responses(clients, Statement("SET TimeZone = 'America/New_York'"))
@@ -81,3 +99,9 @@ def test_random_value_expressions_match_postgres(clients, seed):
     responses = [compare_responses(clients, generator.generate_statement(), is_prepared=index % 2 == 0)
                  for index in range(STATEMENTS_PER_SEED)]
     assert sum(response.sql_state is None for response in responses) > STATEMENTS_PER_SEED / 2
+
+
+def test_ledger_statements_pass(cluster):
+    command = [sys.executable, DIRECTORY / "ledger_sql.py", cluster.dsn, "--max-tier", "1"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
