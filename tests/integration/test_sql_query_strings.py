@@ -17,7 +17,7 @@ UNSUPPORTED = [
     "SELECT current_setting('work_mem')",
     "SELECT ctid, xmin FROM accounts",
     "ALTER TABLE accounts ADD COLUMN note xml",
-    "ALTER TABLE accounts ADD CHECK (hashint4(balance) < 1000)",
+    "ALTER TABLE accounts ADD CHECK (hashint4(balance) IS NOT NULL)",
     "ALTER TABLE accounts ADD UNIQUE (balance) DEFERRABLE",
     "CREATE TABLE entries (body xml)",
     "CREATE TABLE entries (id int GENERATED ALWAYS AS (1) STORED)",
