@@ -7,6 +7,7 @@
 #include "absl/strings/numbers.h"
 #include "metadata/keys.h"
 #include "protocol/format_version.h"
+#include "protocol/log_segment.h"
 #include "runtime/probe.h"
 
 namespace hexad::metadata {
@@ -63,6 +64,10 @@ absl::StatusOr<VolumeView> ParseVolumeView(const KeyValueResult& result) {
       HEXAD_RETURN_IF_ERROR(entry.key.starts_with(kNodePrefix) ? ParseRecord(entry, view.nodes.emplace_back())
                                                                : ParseRecord(entry, view.memberships.emplace_back()));
     }
+  }
+  if (!view.memberships.empty() && view.memberships.back().segment() == kLogSegment) {
+    view.log_membership = std::move(view.memberships.back());
+    view.memberships.pop_back();
   }
   return view;
 }
