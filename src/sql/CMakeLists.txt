@@ -88,6 +88,7 @@ hexad_add_library(sql
     functions/set_functions.cc
     functions/string_functions.cc
     functions/syntax_functions.cc
+    functions/template_functions.cc
     optimizer/conditions.cc
     optimizer/join_planner.cc
     optimizer/optimizer.cc

@@ -75,7 +75,7 @@ std::optional<std::string> CatalogObjectResolver::FormatObjectName(TypeId type, 
   if (type == TypeId::kRegclass) return FormatRelationName(oid);
   if (type == TypeId::kRegtype) {
     if (IsUserType(TypeId{oid})) return FormatUserTypeName(TypeId{oid});
-    return FindTypeByOid(oid) ? std::optional(FormatTypeName({TypeId{oid}})) : std::nullopt;
+    return FindTypeByOid(oid) ? std::optional(FormatTypeName({TypeId{oid}})) : FindPseudoTypeName(oid);
   }
   if (oid == kPgCatalogOid || oid == kInformationSchemaOid)
     return oid == kPgCatalogOid ? "pg_catalog" : "information_schema";

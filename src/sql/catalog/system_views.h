@@ -17,6 +17,7 @@ const std::list<Table>& ListSystemViews();
 
 // For the values of regproc.
 std::optional<Oid> FindProcedureOid(std::string_view name);
+std::optional<std::string> FindPseudoTypeName(Oid oid);
 std::optional<std::string> FindProcedureName(Oid oid);
 
 // Whether `table` is a system view, and PostgreSQL's view of that name has a column `name` that it lacks.

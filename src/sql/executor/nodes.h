@@ -56,6 +56,8 @@ struct SortSpecification {
   // Holds how many rows will be read at most, or NULL.
   std::optional<Slot> bound_slot;
   bool is_stable = false;
+  // The child gives the same set of rows whenever it is opened, so rows beyond the work memory can wait for a later pass.
+  bool is_input_repeatable = false;
 };
 NodePointer MakeSort(NodePointer child, SortSpecification specification);
 // Keeps the first row for each value of `key_slots`. If `is_sorted`, equal rows are adjacent.
@@ -63,7 +65,7 @@ NodePointer MakeDistinct(NodePointer child, std::vector<Slot> key_slots, bool is
 
 // In aggregate_node.cc. Each group has the other slots of its first row. Without `key_slots` there is always one.
 NodePointer MakeAggregate(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates,
-                          SlotRange result);
+                          SlotRange result, bool is_input_repeatable);
 // In window_node.cc. The calls have the same keys, and the rows are sorted by those.
 NodePointer MakeWindow(NodePointer child, std::vector<WindowCall> calls);
 

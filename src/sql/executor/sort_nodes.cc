@@ -1,4 +1,6 @@
 // ORDER BY and DISTINCT.
+#include <random>
+
 #include "sql/executor/execution.h"
 #include "sql/executor/nodes.h"
 #include "sql/statements/row_buffer.h"
@@ -21,9 +23,57 @@ struct SortNode : Node {
   SortSpecification specification;
 };
 
+// Divides the keys of an input into ranges whose rows fit into the work memory.
+class KeySample {
+ public:
+  explicit KeySample(QueryMemory& memory) : stride_bytes_(memory.GetLimitBytes() / kKeysPerLimit + 1), keys_(memory) {}
+
+  void Clear() {
+    keys_.Clear();
+    unsampled_bytes_ = 0;
+  }
+
+  void AddRow(std::string_view key, size_t payload_bytes) {
+    unsampled_bytes_ += static_cast<int64_t>(kEntryOverheadBytes + key.size() + payload_bytes);
+    while (unsampled_bytes_ > stride_bytes_) {
+      keys_.Append(key);
+      // An irregular stride cannot follow a period of the input.
+      unsampled_bytes_ -= stride_bytes_ / 2 + static_cast<int64_t>(random_() % stride_bytes_) + 1;
+    }
+  }
+
+  [[nodiscard]] bool ExceedsPassLimit() const { return keys_.GetSize() > kMaxPassCount * kKeysPerPass; }
+
+  // The first key of each range but the first, ascending.
+  [[nodiscard]] std::vector<std::string_view> ListBoundaries() const {
+    std::vector<std::string_view> keys(keys_.GetSize());
+    for (size_t index = 0; index < keys.size(); ++index) keys[index] = keys_[index];
+    std::ranges::sort(keys);
+    std::vector<std::string_view> boundaries;
+    for (size_t index = kKeysPerPass; index < keys.size(); index += kKeysPerPass) {
+      if (boundaries.empty() || boundaries.back() != keys[index]) boundaries.push_back(keys[index]);
+    }
+    return boundaries;
+  }
+
+ private:
+  static constexpr size_t kEntryOverheadBytes = engine::EntrySorter<uint32_t>::kEntryOverheadBytes;
+  // The margin between these two is about nine standard deviations of the sampling error.
+  static constexpr size_t kKeysPerLimit = 1024;
+  static constexpr size_t kKeysPerPass = 768;
+  static constexpr size_t kMaxPassCount = 64;
+
+  const int64_t stride_bytes_;
+  int64_t unsampled_bytes_ = 0;
+  std::minstd_rand random_;
+  ByteStringList keys_;
+};
+
+// If a repeatable input exceeds the work memory, the first pass only samples its keys, and each further one sorts a range.
 class SortOperator final : public UnaryOperator {
  public:
-  SortOperator(const SortNode& node, Execution& execution) : UnaryOperator(node, execution), node_(node) {
+  SortOperator(const SortNode& node, Execution& execution)
+      : UnaryOperator(node, execution), node_(node), sample_(execution.memory) {
     execution.buffer_gauges.emplace_back(
         [this] { return key_.capacity() + (sorter_ ? sorter_->GetUnchargedBytes() : 0); });
   }
@@ -35,22 +85,40 @@ class SortOperator final : public UnaryOperator {
     if (specification.bound_slot && !IsNull(execution.slots[*specification.bound_slot])) {
       bound = std::get<int64_t>(execution.slots[*specification.bound_slot]);
     }
+    const bool is_sampled = specification.is_input_repeatable && !bound;
+    boundaries_.clear();
+    next_range_ = 0;
+    sample_.Clear();
     sorter_.emplace(execution.context, bound);
+    std::exception_ptr memory_error;
     GetChild().Open();
-    for (uint64_t row_index = 0; GetChild().ReadRow(); ++row_index) {
-      key_.clear();
-      AppendSortKey(specification.keys, execution.slots, execution.context, key_);
+    for (uint64_t row_index = 0; ReadKey(); ++row_index) {
       if (specification.is_stable) AppendBigEndian(row_index, key_);
-      if (sorter_->IsCandidate(key_)) sorter_->AddEntry(key_, execution.EncodeSlots(node_.output_slots.GetSlots()));
+      if (sorter_ && !sorter_->IsCandidate(key_)) continue;
+      const std::string_view payload = EncodePayload();
+      if (is_sampled) sample_.AddRow(key_, payload.size());
+      try {
+        if (sorter_) sorter_->AddEntry(key_, payload);
+      } catch (const Error& error) {
+        if (!is_sampled || error.sql_state != std::string_view(sql_state::kOutOfMemory)) throw;
+        memory_error = std::current_exception();
+        sorter_.reset();
+      }
+      if (memory_error && sample_.ExceedsPassLimit()) std::rethrow_exception(memory_error);
     }
-    sorter_->SortEntries();
+    if (sorter_) return sorter_->SortEntries();
+    boundaries_ = sample_.ListBoundaries();
+    SortNextRange();
   }
 
   bool ReadRow() override {
-    const std::optional<std::string_view> payload = sorter_->ReadPayload();
-    if (!payload) {
-      sorter_.reset();
-      return false;
+    std::optional<std::string_view> payload;
+    while (!(payload = sorter_->ReadPayload())) {
+      if (next_range_ == 0 || next_range_ > boundaries_.size()) {
+        sorter_.reset();
+        return false;
+      }
+      SortNextRange();
     }
     GetExecution().DecodeSlots(node_.output_slots.GetSlots(), *payload);
     return true;
@@ -60,7 +128,33 @@ class SortOperator final : public UnaryOperator {
   void RequestReads() override { GetChild().RequestReads(); }
 
  private:
+  // Reads a row of the child, and sets `key_`.
+  bool ReadKey() {
+    if (!GetChild().ReadRow()) return false;
+    key_.clear();
+    AppendSortKey(node_.specification.keys, GetExecution().slots, GetExecution().context, key_);
+    return true;
+  }
+
+  std::string_view EncodePayload() { return GetExecution().EncodeSlots(node_.output_slots.GetSlots()); }
+
+  void SortNextRange() {
+    const size_t range = next_range_++;
+    sorter_.emplace(GetExecution().context, std::nullopt);
+    for (GetChild().Open(); ReadKey();) {
+      if ((range == 0 || key_ >= boundaries_[range - 1]) && (range == boundaries_.size() || key_ < boundaries_[range])) {
+        sorter_->AddEntry(key_, EncodePayload());
+      }
+    }
+    sorter_->SortEntries();
+  }
+
   const SortNode& node_;
+  KeySample sample_;
+  // They point into `sample_`.
+  std::vector<std::string_view> boundaries_;
+  // Zero if one pass has sorted all rows.
+  size_t next_range_ = 0;
   std::optional<Sorter> sorter_;
   std::string key_;
 };

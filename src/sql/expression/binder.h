@@ -121,12 +121,15 @@ class Binder {
   [[noreturn]] void ThrowUndefinedColumn(const ast::ColumnReference& reference) const;
   // Makes `value`, an expression of the level `owner`, usable at `level`, which is that one or is nested in it.
   Expression ImportValue(Expression value, Scope& owner, Scope& level);
+  // For an argument that names a whole row: the json of that row.
+  std::optional<Expression> BindRowAsJson(const ast::Node& node);
   void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
 
   // In binder_functions.cc.
   Expression BindFunctionCall(const ast::FunctionCall& call);
   // A set-returning call stays a kFunction.
   Expression BindScalarCall(std::string_view name, const ast::FunctionCall& call);
+  std::vector<Expression> BindArguments(std::string_view name, const ast::FunctionCall& call);
   // unnest with several arrays is one call for each.
   std::vector<Expression> BindFunctionInFrom(const ast::Node& node);
   Expression BindFieldOfCall(const ast::Node& node, std::string_view field);

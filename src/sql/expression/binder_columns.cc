@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/binder/query.h"
 #include "sql/catalog/system_views.h"
 #include "sql/expression/binder.h"
 #include "sql/limits.h"
@@ -100,6 +101,29 @@ std::string MakeFieldName(std::string_view column, std::string_view field) {
 Scope* FindLevelOfTable(Scope* level, std::string_view name) {
   while (level != nullptr && level->FindEntry(name) == nullptr) level = level->parent;
   return level;
+}
+
+// The source that starts at `slot`, unless an outer join can replace it by NULLs.
+const Source* FindPreservedSource(std::span<const Source> sources, Slot slot) {
+  for (const Source& source : sources) {
+    if (source.slots.count > 0 && source.slots.first == slot) return &source;
+    if (source.kind != Source::Kind::kJoin || source.join_kind == JoinKind::kFull) continue;
+    const size_t operand_count = source.join_kind == JoinKind::kLeft ? 1 : 2;
+    if (const Source* operand = FindPreservedSource(std::span(source.operands).first(operand_count), slot)) return operand;
+  }
+  return nullptr;
+}
+
+// A value that is NULL only in a row that an outer join has added.
+std::optional<Expression> FindRowMarker(const ScopeEntry& entry, const Scope& level) {
+  if (!entry.values.empty()) return std::nullopt;
+  for (size_t index = 0; entry.source != nullptr && index < entry.source->columns.size(); ++index) {
+    if (entry.source->columns[index].is_not_null) return entry.GetValue(index);
+  }
+  const Source* source = level.query == nullptr ? nullptr : FindPreservedSource(level.query->sources, entry.first_slot);
+  // The row of a function with one column is a scalar.
+  if (source == nullptr || (source->kind == Source::Kind::kFunctions && source->slots.count == 1)) return std::nullopt;
+  return MakeConstant(TypeId::kBoolean, ConvertBoolean(true));
 }
 
 }  // namespace
@@ -256,6 +280,27 @@ OutputList Binder::BindOutputs(ast::List targets, bool resolves_unknowns) {
     }
   }
   return outputs;
+}
+
+std::optional<Expression> Binder::BindRowAsJson(const ast::Node& node) {
+  if (node.node_case != HEXAD_AST_KIND(COLUMN_REF) || parameter_types_ == nullptr) return std::nullopt;
+  const ast::ColumnReference& reference = *node.column_ref;
+  if (!IsStar(node) && reference.n_fields > 1) return std::nullopt;
+  const std::string_view name = IsStar(node) ? GetQualifier(reference) : reference.fields[0]->string->sval;
+  Scope* const level = name.empty() ? nullptr : FindLevelOfTable(scope_, name);
+  if (level == nullptr || (!IsStar(node) && FindColumn("", name))) return std::nullopt;
+  const ScopeEntry& entry = *level->FindEntry(name);
+  std::optional<Expression> marker = FindRowMarker(entry, *level);
+  if (!marker) return std::nullopt;
+  CountNodes(2 * entry.table->columns.size());
+  std::vector<Expression> operands = MakeList(ImportValue(std::move(*marker), *level, *scope_));
+  for (size_t index = 0; index < entry.table->columns.size(); ++index) {
+    const std::string& column_name = entry.table->columns[index].name;
+    RejectFeatureIf(column_name.find('\0') != std::string::npos, "a composite value");
+    operands.push_back(MakeConstant(TypeId::kText, column_name));
+    operands.push_back(ImportValue(entry.GetValue(index), *level, *scope_));
+  }
+  return MakeCall(kRowFunctionName, std::move(operands));
 }
 
 void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outputs) {

@@ -72,6 +72,10 @@ std::string_view GetValueFunctionKeyword(const ast::ValueFunction& function) {
       return "localtimestamp";
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
       return "current_user";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER:
+      return "user";
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE:
+      return "current_role";
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER:
       return "session_user";
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG:
@@ -144,18 +148,36 @@ Expression Binder::BindFieldOfCall(const ast::Node& node, std::string_view field
   return MakeExpression(kComputedColumn, column->type, first_slot + (column - columns.begin()));
 }
 
+std::vector<Expression> Binder::BindArguments(std::string_view name, const ast::FunctionCall& call) {
+  static constexpr auto kRowConsumers = std::to_array<std::string_view>(
+      {"count", "to_json", "to_jsonb", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg",
+       "json_build_array", "jsonb_build_array", "json_build_object", "jsonb_build_object"});
+  const bool accepts_rows = call.agg_distinct == 0 && std::ranges::count(kRowConsumers, name) > 0;
+  std::vector<Expression> arguments;
+  for (const ast::Node* node : HEXAD_AST_LIST(call, args)) {
+    std::optional<Expression> row = accepts_rows ? BindRowAsJson(*node) : std::nullopt;
+    // count needs only the marker.
+    arguments.push_back(!row ? BindExpression(*node) : std::move(name == "count" ? row->operands[0] : *row));
+  }
+  return arguments;
+}
+
 Expression Binder::BindScalarCall(std::string_view name, const ast::FunctionCall& call) {
+  const bool is_aggregate_syntax = call.agg_star != 0 || call.agg_distinct != 0 || call.agg_filter != nullptr || call.n_agg_order > 0;
+  if (name == "row_to_json" && call.n_args == 1 && !is_aggregate_syntax) {
+    if (std::optional<Expression> row = BindRowAsJson(*call.args[0])) return MakeCall("to_json", MakeList(std::move(*row)));
+  }
   const std::optional<TypeId> cast_type =
       call.n_args == 1 && ListOverloads(name).empty() ? FindTypeByName(name) : std::nullopt;
   if (!cast_type && (!(absl::ascii_islower(name.front()) || name.front() == '_') || ListOverloads(name).empty())) {
     RejectFeature(fmt::format("function {}", name));
   }
-  if (call.agg_star != 0 || call.agg_distinct != 0 || call.agg_filter != nullptr || call.n_agg_order > 0) {
+  if (is_aggregate_syntax) {
     throw Error(sql_state::kWrongObjectType, "{} is not an aggregate function", name);
   }
   if (cast_type) return CastExplicitly(BindExpression(*call.args[0]), {*cast_type});
   const std::vector<std::string_view>& argument_names = GetFunction(ListOverloads(name).front()).argument_names;
-  Expression result = MakeCall(name, argument_names.empty() ? BindList(HEXAD_AST_LIST(call, args))
+  Expression result = MakeCall(name, argument_names.empty() ? BindArguments(name, call)
                                                             : BindNamedArguments(*this, call, argument_names));
   if (GetFunction(result.detail).is_window_function) {
     throw Error(sql_state::kWrongObjectType, "window function {} requires an OVER clause", name);
@@ -169,7 +191,7 @@ Expression Binder::BindAggregate(std::string_view name, const ast::FunctionCall&
   }
   const ClauseRules rules = std::exchange(scope_->rules, {});
   std::vector<Aggregate>* const aggregates = rules.aggregates;
-  std::vector<Expression> arguments = BindList(HEXAD_AST_LIST(call, args));
+  std::vector<Expression> arguments = BindArguments(name, call);
   Aggregate aggregate{.is_distinct = call.agg_distinct != 0, .filter = BindCondition(call.agg_filter, "FILTER")};
   aggregate.call = MakeCall(name, std::move(arguments));
   for (const ast::Node* node : HEXAD_AST_LIST(call, agg_order)) {

@@ -39,7 +39,7 @@ Value FormatType(const Arguments& arguments) {
   const Oid oid = GetOid(arguments);
   const std::optional<std::string> name = arguments.context.object_resolver.FormatObjectName(kRegtype, oid);
   if (!name) return oid == 0 ? "-" : "???";
-  if (IsNull(arguments[1]) || IsUserType(TypeId{oid})) return *name;
+  if (IsNull(arguments[1]) || IsUserType(TypeId{oid}) || FindPseudoTypeName(oid)) return *name;
   const Type type{TypeId{oid}, static_cast<int32_t>(std::max<int64_t>(arguments.GetInteger(1), -1))};
   return FormatCastTarget(type, nullptr);
 }

@@ -281,7 +281,6 @@ void AddDatetimeFunctions(FunctionList& list) {
   list.push_back({"make_date", {kInt4, kInt4, kInt4}, kDate, MakeDate});
 
   list.push_back({"to_char", {kFloat8, kText}, kText});
-  list.push_back({"to_timestamp", {kText, kText}, kTimestampTz});
   list.push_back({"make_timestamptz", {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8, kText}, kTimestampTz});
 }
 

@@ -86,12 +86,27 @@ Value BuildObject(const Arguments& arguments) {
   return FinishJson(arguments, json + '}');
 }
 
+Value BuildRow(const Arguments& arguments) {
+  if (IsNull(arguments[0])) return {};
+  std::string json = "{";
+  for (size_t index = 1; index < arguments.GetCount(); index += 2) {
+    AppendJsonString(arguments.GetText(index), json += index == 1 ? "" : ",");
+    AppendArgument(arguments, index + 1, json += ':');
+  }
+  return FinishJson(arguments, json + '}');
+}
+
+bool IsArrayOrRow(const Expression& operand) {
+  return IsArray(operand.type.id) ||
+         (operand.kind == ExpressionKind::kFunction && GetFunction(operand.detail).call == BuildRow);
+}
+
 // The state is the items so far. With two arguments, they are members.
 void AddItem(const Arguments& arguments, AggregateState& state) {
   const bool is_first = IsNull(state.value);
   std::string& json = is_first ? state.value.emplace<std::string>() : std::get<std::string>(state.value) += ", ";
   if (arguments.GetCount() == 2) return AppendMember(arguments, 0, json);
-  if (!is_first && !IsNull(arguments[0]) && IsArray(arguments.GetType(0))) json += "\n ";
+  if (!is_first && !IsNull(arguments[0]) && IsArrayOrRow(arguments.call.operands[0])) json += "\n ";
   AppendArgument(arguments, 0, json);
 }
 
@@ -126,6 +141,7 @@ void AddJsonConstructorFunctions(FunctionList& list) {
     add_aggregate(is_binary ? "jsonb_agg" : "json_agg", {kAnyType});
     add_aggregate(is_binary ? "jsonb_object_agg" : "json_object_agg", {kAnyType, kAnyType});
   }
+  list.push_back({kRowFunctionName, {kAnyType}, kJson, BuildRow, kStable, /*is_strict=*/false, /*is_variadic=*/true});
   list.push_back({"array_to_json", {kAnyArray}, kJson, ConvertToJson, kStable});
 }
 

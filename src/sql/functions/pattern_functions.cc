@@ -7,6 +7,7 @@
 #include "sql/functions/characters.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/array.h"
 #include "sql/types/conversion.h"
 #include "sql/types/text.h"
 
@@ -19,6 +20,8 @@ constexpr char kInvalidEscapeSequence[] = "22025";
 constexpr char kInvalidRegularExpression[] = "2201B";
 // A match cannot be interrupted, and takes time in proportion to the product of the two sizes at worst.
 constexpr size_t kMaxMatchSteps = size_t{1} << 28;
+// Each step also copies the extents of the parenthesized parts.
+constexpr size_t kFreeGroupCount = 10;
 
 [[noreturn]] void ThrowMatchTooComplex() {
   throw Error(sql_state::kProgramLimitExceeded, "pattern match exceeds the limit of {} steps", kMaxMatchSteps);
@@ -193,11 +196,12 @@ Value ExtractMatch(const Arguments& arguments) {
 
 void CheckFlags(std::string_view flags) {
   RejectFeatureIf(flags.find_first_not_of("gi") != std::string_view::npos,
-                  "a flag of regexp_replace other than g and i");
+                  "a flag of a regular expression other than g and i");
 }
 
-void CheckReplacement(const Expression& call) {
-  const std::string* const flags = FindConstantText(call, 3);
+template <size_t FlagsIndex>
+void CheckRegexAndFlags(const Expression& call) {
+  const std::string* const flags = FindConstantText(call, FlagsIndex);
   if (flags != nullptr) CheckFlags(*flags);
   const bool ignores_case = flags != nullptr && flags->find('i') != std::string::npos;
   ignores_case ? CheckRegex<true, true>(call) : CheckRegex<false, true>(call);
@@ -207,7 +211,8 @@ void AppendReplacement(std::string_view replacement, std::span<const re2::String
   for (size_t index = 0; index < replacement.size(); ++index) {
     const char next = replacement[index] == '\\' && index + 1 < replacement.size() ? replacement[index + 1] : '\0';
     if (next == '&' || (next >= '1' && next <= '9')) {
-      output += std::string_view(groups[next == '&' ? 0 : next - '0']);
+      const size_t group = next == '&' ? 0 : next - '0';
+      if (group < groups.size()) output += std::string_view(groups[group]);
       ++index;
     } else {
       output += replacement[next == '\\' ? ++index : index];
@@ -216,32 +221,98 @@ void AppendReplacement(std::string_view replacement, std::span<const re2::String
   }
 }
 
-Value ReplaceMatches(const Arguments& arguments) {
-  const std::string_view text = arguments.GetText(0);
-  const std::string_view flags = arguments.GetCount() > 3 ? arguments.GetText(3) : std::string_view();
+std::string_view GetFlags(const Arguments& arguments, size_t index) {
+  const std::string_view flags = arguments.GetCount() > index ? arguments.GetText(index) : std::string_view();
   CheckFlags(flags);
+  return flags;
+}
+
+bool IsGlobal(std::string_view flags) { return flags.find('g') != std::string_view::npos; }
+
+// Passes the first match of argument 1 in argument 0, or every match, and then its parenthesized parts.
+void VisitMatches(const Arguments& arguments, std::string_view flags, bool is_global,
+                  absl::FunctionRef<void(std::span<const re2::StringPiece> groups)> visit) {
+  const std::string_view text = arguments.GetText(0);
   const RegexOptions options{.ignores_case = flags.find('i') != std::string_view::npos, .needs_extent = true};
-  std::array<re2::StringPiece, 10> groups;
-  std::string result;
-  size_t copied_offset = 0;
+  std::vector<re2::StringPiece> groups;
   for (size_t offset = 0; offset <= text.size();) {
     const RE2& regex = CompileRegex(arguments.GetText(1), options, text.size());
-    const int group_count = std::min<int>(regex.NumberOfCapturingGroups() + 1, groups.size());
-    if (!regex.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(), group_count)) break;
-    const size_t start = groups[0].data() - text.data();
-    result += text.substr(copied_offset, start - copied_offset);
-    AppendReplacement(arguments.GetText(2), groups, result);
-    copied_offset = offset = start + groups[0].size();
-    if (flags.find('g') == std::string_view::npos) break;
+    groups.resize(regex.NumberOfCapturingGroups() + 1);
+    if (text.size() * regex.ProgramSize() * groups.size() > kMaxMatchSteps * kFreeGroupCount) ThrowMatchTooComplex();
+    if (!regex.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(), static_cast<int>(groups.size()))) break;
+    visit(groups);
+    if (!is_global) break;
+    offset = groups[0].data() - text.data() + groups[0].size();
     if (std::string_view rest = text.substr(offset); groups[0].empty()) {
       offset += rest.empty() ? 1 : TakeCharacter(rest).size();
     }
     arguments.context.transaction.CheckForInterruptAfterWait();
   }
-  result += text.substr(copied_offset);
+}
+
+Value ReplaceMatches(const Arguments& arguments) {
+  const std::string_view flags = GetFlags(arguments, 3);
+  std::string_view rest = arguments.GetText(0);
+  std::string result;
+  VisitMatches(arguments, flags, IsGlobal(flags), [&](std::span<const re2::StringPiece> groups) {
+    const size_t start = groups[0].data() - rest.data();
+    result += rest.substr(0, start);
+    AppendReplacement(arguments.GetText(2), groups, result);
+    rest.remove_prefix(start + groups[0].size());
+  });
+  result += rest;
   CheckValueSize(result.size());
   return result;
 }
+
+std::string_view GetFlagsWithoutGlobal(const Arguments& arguments) {
+  const std::string_view flags = GetFlags(arguments, 2);
+  if (!IsGlobal(flags)) return flags;
+  throw Error(sql_state::kInvalidParameterValue, R"({}() does not support the "global" option)", GetFunction(arguments.call.detail).name);
+}
+
+// One array for each match.
+std::vector<Value> ListMatches(const Arguments& arguments, std::string_view flags) {
+  std::vector<Value> matches;
+  size_t total_bytes = 0;
+  VisitMatches(arguments, flags, IsGlobal(flags), [&](std::span<const re2::StringPiece> groups) {
+    std::vector<Value> parts;
+    for (const re2::StringPiece group : groups.subspan(groups.size() > 1 ? 1 : 0)) {
+      CheckValueSize(total_bytes += sizeof(uint32_t) + group.size());
+      parts.push_back(group.data() == nullptr ? Value() : Value(std::string(group)));
+    }
+    matches.push_back(EncodeArray(GetArrayType(kText), parts));
+  });
+  return matches;
+}
+
+Value FindFirstMatch(const Arguments& arguments) {
+  std::vector<Value> matches = ListMatches(arguments, GetFlagsWithoutGlobal(arguments));
+  return matches.empty() ? Value() : std::move(matches[0]);
+}
+
+std::unique_ptr<RowGenerator> GenerateMatches(const Arguments& arguments) {
+  return GenerateValues(ListMatches(arguments, GetFlags(arguments, 2)));
+}
+
+// An empty match at either end, or right after another match, separates nothing.
+std::vector<Value> SplitAtMatches(const Arguments& arguments) {
+  std::string_view rest = arguments.GetText(0);
+  std::vector<Value> parts;
+  VisitMatches(arguments, GetFlagsWithoutGlobal(arguments), /*is_global=*/true, [&](std::span<const re2::StringPiece> groups) {
+    const size_t start = groups[0].data() - rest.data();
+    if (groups[0].empty() && (start == 0 || start == rest.size())) return;
+    CheckValueSize(parts.size() * sizeof(uint32_t));
+    parts.emplace_back(std::string(rest.substr(0, start)));
+    rest.remove_prefix(start + groups[0].size());
+  });
+  parts.emplace_back(std::string(rest));
+  return parts;
+}
+
+Value SplitToArray(const Arguments& arguments) { return EncodeArray(arguments.GetResultType(), SplitAtMatches(arguments)); }
+
+std::unique_ptr<RowGenerator> SplitToRows(const Arguments& arguments) { return GenerateValues(SplitAtMatches(arguments)); }
 
 }  // namespace
 
@@ -265,8 +336,17 @@ void AddPatternFunctions(FunctionList& list) {
   list.push_back({"like_escape", {kText, kText}, kText, ReplaceEscapeCharacter});
   add_regex_function({"substring", {kText, kText}, kText, ExtractMatch}, CheckRegex<false, true>);
   list.push_back({"substring", {kText, kText, kText}, kText});
-  add_regex_function({"regexp_replace", {kText, kText, kText}, kText, ReplaceMatches}, CheckReplacement);
-  add_regex_function({"regexp_replace", {kText, kText, kText, kText}, kText, ReplaceMatches}, CheckReplacement);
+  add_regex_function({"regexp_replace", {kText, kText, kText}, kText, ReplaceMatches}, CheckRegexAndFlags<3>);
+  add_regex_function({"regexp_replace", {kText, kText, kText, kText}, kText, ReplaceMatches}, CheckRegexAndFlags<3>);
+  const TypeId array_type = GetArrayType(kText);
+  for (const std::vector<TypeId>& types : {std::vector{kText, kText}, std::vector{kText, kText, kText}}) {
+    add_regex_function({"regexp_match", types, array_type, FindFirstMatch}, CheckRegexAndFlags<2>);
+    add_regex_function({"regexp_split_to_array", types, array_type, SplitToArray}, CheckRegexAndFlags<2>);
+    add_regex_function({"regexp_matches", types, array_type}, CheckRegexAndFlags<2>);
+    list.back().create_generator = GenerateMatches;
+    add_regex_function({"regexp_split_to_table", types, kText}, CheckRegexAndFlags<2>);
+    list.back().create_generator = SplitToRows;
+  }
   for (const std::vector<TypeId>& types :
        {std::vector{kText, kText, kText, kInt4}, std::vector{kText, kText, kText, kInt4, kInt4},
         std::vector{kText, kText, kText, kInt4, kInt4, kText}}) {

@@ -25,6 +25,7 @@ struct Registry {
     AddSetFunctions(functions);
     AddStringFunctions(functions);
     AddSyntaxFunctions(functions);
+    AddTemplateFunctions(functions);
     for (size_t index = 0; index < functions.size(); ++index) {
       overloads[functions[index].name].push_back(static_cast<int32_t>(index));
     }
@@ -50,6 +51,8 @@ std::string Arguments::FormatText(size_t index) const {
 bool Function::IsOperator() const { return !absl::ascii_isalpha(name.front()) && name.front() != '_'; }
 
 const Function& GetFunction(int32_t index) { return GetRegistry().functions[index]; }
+
+std::span<const Function> ListFunctions() { return GetRegistry().functions; }
 
 std::vector<ResultColumn> ListResultColumns(const Expression& expression) {
   std::vector<ResultColumn> columns;

@@ -21,6 +21,10 @@ inline constexpr TypeId kAnyElement{2283};
 // A kAnyElement that is an enum type.
 inline constexpr TypeId kAnyEnum{3500};
 
+// There are no composite values, so a whole row is an argument only as a json, which this function makes. Its operands
+// are a value that is NULL if the row is, and then the name and the value of each column.
+inline constexpr std::string_view kRowFunctionName = "ROW";
+
 // The values of one call, converted to the signature's types.
 struct Arguments {
   ExecutionContext& context;
@@ -131,9 +135,11 @@ void AddSessionFunctions(FunctionList& list);
 void AddSetFunctions(FunctionList& list);
 void AddStringFunctions(FunctionList& list);
 void AddSyntaxFunctions(FunctionList& list);
+void AddTemplateFunctions(FunctionList& list);
 
 // An index is valid only within this process.
 const Function& GetFunction(int32_t index);
+std::span<const Function> ListFunctions();
 // The indexes of the functions with this name.
 std::span<const int32_t> ListOverloads(std::string_view name);
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/optimizer/conditions.h"
+#include "sql/types/float.h"
 
 namespace hexad::sql {
 namespace {
@@ -56,6 +57,25 @@ std::vector<SortKey> ListWindowOrder(const WindowCall& call) {
   for (const Expression& key : call.partition_keys) keys.push_back({key});
   keys.insert(keys.end(), call.order.begin(), call.order.end());
   return keys;
+}
+
+bool IsRepeatable(const Source& source) {
+  if (source.kind == Source::Kind::kTable) return source.table->generate_rows == nullptr;
+  return (source.kind == Source::Kind::kJoin || source.kind == Source::Kind::kFunctions) &&
+         std::ranges::all_of(source.operands, IsRepeatable);
+}
+
+bool DependsOnRowOrder(const Aggregate& aggregate) {
+  return GetFunction(aggregate.call.detail).aggregate->is_order_sensitive || IsFloat(aggregate.call.type.id);
+}
+
+// Whether rows in the order of `keys` satisfy the query's ORDER BY.
+bool ProvidesOrder(std::span<const SortKey> keys, const Query& query) {
+  return query.order.size() <= keys.size() &&
+         std::ranges::equal(query.order, keys.first(query.order.size()), [&](const OutputOrder& item, const SortKey& key) {
+           return item.is_descending == key.is_descending && item.are_nulls_first == key.are_nulls_first &&
+                  AreExpressionsEqual(query.outputs[item.output], key.expression) && !CallsVolatileFunction(key.expression);
+         });
 }
 
 Expression MakeNotNullTest(const Expression& operand) {
@@ -125,9 +145,14 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
   while (slots.size() < query.outputs.size()) slots.push_back(AllocateSlot(query.outputs[slots.size()].type.id));
 
   JoinRequest request{.is_repeated = is_repeated, .can_read_ahead = !has_limit || !query.has_side_effects};
+  // A join's order can change between two reads, and with it the rows of a subquery that has a LIMIT.
+  bool is_repeatable = !query.has_side_effects && !query.write && program_.bound_subqueries.empty() &&
+                       std::ranges::all_of(query.sources, IsRepeatable);
   JoinPlan plan;
   if (query.is_grouped) {
-    plan.root = PlanGrouping(query, request);
+    const bool depends_on_order = std::ranges::any_of(query.aggregates, DependsOnRowOrder);
+    plan.root = PlanGrouping(query, request, is_repeatable);
+    is_repeatable &= !depends_on_order;
   } else {
     std::vector<SortKey> order;
     if (!query.windows.empty()) {
@@ -144,7 +169,8 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
     request.order = order;
     plan = PlanJoins(query.sources, TakeConditions(query), request);
   }
-  if (!query.windows.empty()) plan = {PlanWindows(std::move(plan), query)};
+  plan.is_repeatable = is_repeatable;
+  if (!query.windows.empty()) plan = PlanWindows(std::move(plan), query);
 
   LimitSpecification limit{std::move(query.offset), std::move(query.limit), bound_slot};
   if (query.includes_ties) {
@@ -194,7 +220,7 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
     root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);
   if (needs_sort) {
     // The rows of one call keep their order.
-    SortSpecification sort{.bound_slot = bound_slot, .is_stable = has_set_functions};
+    SortSpecification sort{.bound_slot = bound_slot, .is_stable = has_set_functions, .is_input_repeatable = input.is_repeatable && !has_set_functions};
     for (const auto& [output, is_descending, are_nulls_first] : query.order) {
       sort.keys.push_back({MakeExpression(kColumn, {program_.slot_types[slots[output]]}, slots[output]), is_descending,
                            are_nulls_first});
@@ -205,7 +231,7 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
   return MakeCompute(lock_rows(std::move(root)), std::move(late_outputs));
 }
 
-NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request) {
+NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request, bool is_input_repeatable) {
   request.can_read_ahead = true;
   NodePointer root = PlanExtremeRows(query);
   if (root == nullptr) root = PlanJoins(query.sources, TakeConditions(query), request).root;
@@ -223,7 +249,7 @@ NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request) {
     });
   });
   root = MakeAggregate(MakeCompute(std::move(root), std::move(keys)), query.group_key_slots,
-                       std::move(query.aggregates), result);
+                       std::move(query.aggregates), result, is_input_repeatable);
   return MakeFilter(std::move(root), std::move(query.having));
 }
 
@@ -256,7 +282,8 @@ NodePointer Optimizer::PlanExtremeRows(const Query& query) {
   return root;
 }
 
-NodePointer Optimizer::PlanWindows(JoinPlan input, Query& query) {
+JoinPlan Optimizer::PlanWindows(JoinPlan input, Query& query) {
+  bool provides_order = false;
   for (std::vector<WindowCall>& remaining_calls = query.windows; !remaining_calls.empty();) {
     std::vector<WindowCall> calls;
     const WindowCall first_call = remaining_calls.front();
@@ -264,6 +291,7 @@ NodePointer Optimizer::PlanWindows(JoinPlan input, Query& query) {
         remaining_calls, [&](const WindowCall& call) { return !HaveSameKeys(call, first_call); });
     std::ranges::move(same_calls, std::back_inserter(calls));
     remaining_calls.erase(same_calls.begin(), same_calls.end());
+    provides_order = ProvidesOrder(ListWindowOrder(first_call), query);
     // Each key is computed once, also if it is volatile.
     std::vector<SlotAssignment> keys;
     const auto move_to_slot = [&](Expression& key) {
@@ -275,10 +303,10 @@ NodePointer Optimizer::PlanWindows(JoinPlan input, Query& query) {
     std::ranges::for_each(calls[0].order, move_to_slot, &SortKey::expression);
     input.root = MakeCompute(std::move(input.root), std::move(keys));
     std::vector<SortKey> order = ListWindowOrder(calls[0]);
-    if (!order.empty() && !input.is_ordered) input.root = MakeSort(std::move(input.root), {std::move(order)});
+    if (!order.empty() && !input.is_ordered) {input.root = MakeSort(std::move(input.root), {.keys = std::move(order), .is_input_repeatable = input.is_repeatable});}
     input = {MakeWindow(std::move(input.root), std::move(calls))};
   }
-  return std::move(input.root);
+  return {std::move(input.root), provides_order};
 }
 
 NodePointer Optimizer::PlanCtes(NodePointer child, const Query& query) {

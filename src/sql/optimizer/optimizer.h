@@ -27,6 +27,8 @@ struct JoinPlan {
   NodePointer root;
   // The rows come in the requested order.
   bool is_ordered = false;
+  // As SortSpecification::is_input_repeatable.
+  bool is_repeatable = false;
 };
 
 // It moves the statement's expressions into the program. Its session's fiber owns it.
@@ -57,10 +59,10 @@ class Optimizer {
   NodePointer PlanCtes(NodePointer child, const Query& query);
   NodePointer PlanSetOperation(Source& source, bool is_repeated);
   NodePointer PlanFullJoin(Source& source, const JoinRequest& request);
-  NodePointer PlanGrouping(Query& query, JoinRequest request);
+  NodePointer PlanGrouping(Query& query, JoinRequest request, bool is_input_repeatable);
   // Returns null unless indexes give the rows that hold each min and max.
   NodePointer PlanExtremeRows(const Query& query);
-  NodePointer PlanWindows(JoinPlan input, Query& query);
+  JoinPlan PlanWindows(JoinPlan input, Query& query);
   // Everything after the windows, except LIMIT.
   NodePointer PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots, std::optional<Slot> bound_slot,
                           absl::FunctionRef<NodePointer(NodePointer)> lock_rows);

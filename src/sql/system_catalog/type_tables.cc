@@ -1,9 +1,11 @@
 // The tables of pg_catalog that describe types, and what drivers and index definitions look up about them.
 #include <array>
 
+#include "absl/strings/ascii.h"
 #include "sql/catalog/system_views.h"
 #include "sql/expression/coercion.h"
 #include "sql/functions/registry.h"
+#include "sql/parser/identifier.h"
 #include "sql/system_catalog/system_table.h"
 #include "sql/types/array.h"
 #include "sql/types/float.h"
@@ -16,6 +18,14 @@ using enum TypeId;
 // These objects get OIDs in ranges that no table of PostgreSQL refers to by number.
 constexpr Oid kFirstProcedureOid = 9000;
 constexpr Oid kFirstOperatorClassOid = 10000;
+constexpr Oid kFirstFunctionOid = 13000;
+constexpr Oid kFirstOperatorOid = 15000;
+
+constexpr TypeId kCString{2275};
+constexpr TypeId kInternal{2281};
+constexpr TypeId kRecord{2249};
+constexpr auto kPseudoTypes = std::to_array<std::pair<TypeId, std::string_view>>({
+    {kRecord, "record"}, {kCString, "cstring"}, {kAnyType, "any"}, {kAnyArray, "anyarray"}, {kInternal, "internal"}, {kAnyElement, "anyelement"}, {kAnyEnum, "anyenum"}});
 
 constexpr auto kProcedureSuffixes = std::to_array<std::string_view>({"in", "out", "recv", "send"});
 
@@ -61,6 +71,9 @@ void AddTypeAndArray(RowList& rows, TypeId type, Oid owner) {
 
 void ListTypes(RowList& rows) {
   for (const TypeDescriptor& type : ListBuiltinTypes()) AddTypeAndArray(rows, type.id, kInitialUserOid);
+  for (const auto& [type, name] : kPseudoTypes) {
+    rows.AddRow({{"oid", type}, {"typname", name}, {"typnamespace", kPgCatalogOid}, {"typowner", kInitialUserOid}, {"typtype", "p"}, {"typcategory", "P"}, {"typlen", -1}, {"typalign", "i"}, {"typstorage", "p"}});
+  }
   for (const auto& [oid, type] : rows.catalog->enum_types) AddTypeAndArray(rows, TypeId{oid}, GetRoleOid(type.owner));
 }
 
@@ -89,10 +102,59 @@ const std::vector<std::string>& ListProcedureNames() {
   return names;
 }
 
+void AddProcedure(RowList& rows, Oid oid, std::string_view name, std::span<const TypeId> argument_types, TypeId result_type) {
+  std::vector<Value> oids;
+  oids.reserve(argument_types.size());
+  for (const TypeId type : argument_types) oids.emplace_back(static_cast<int64_t>(type));
+  rows.AddRow({{"oid", oid}, {"proname", name}, {"prosrc", name}, {"pronargs", oids.size()}, {"proargtypes", EncodeArray(kOidVector, oids)}, {"prorettype", result_type}});
+}
+
 // Drivers recognize a type's kind by the names of these functions.
+void AddInputOutputProcedures(RowList& rows, const std::string& prefix, TypeId type) {
+  const std::array<std::pair<TypeId, TypeId>, kProcedureSuffixes.size()> signatures = {
+      {{kCString, type}, {type, kCString}, {kInternal, type}, {type, kBytea}}};
+  for (size_t index = 0; index < signatures.size(); ++index) {
+    const std::string name = prefix + std::string(kProcedureSuffixes[index]);
+    AddProcedure(rows, *FindProcedureOid(name), name, {&signatures[index].first, 1}, signatures[index].second);
+  }
+}
+
 void ListProcedures(RowList& rows) {
-  for (Oid oid = kFirstProcedureOid; const std::string& name : ListProcedureNames())
-    rows.AddRow({{"oid", oid++}, {"proname", name}, {"prosrc", name}});
+  for (const char* name : {"heap_tableam_handler", "bthandler"}) AddProcedure(rows, *FindProcedureOid(name), name, {&kInternal, 1}, kInternal);
+  AddInputOutputProcedures(rows, "array_", kAnyArray);
+  AddInputOutputProcedures(rows, "enum_", kAnyEnum);
+  for (const TypeDescriptor& type : ListBuiltinTypes()) AddInputOutputProcedures(rows, GetProcedurePrefix(type.id), type.id);
+  for (Oid oid = kFirstFunctionOid; const Function& function : ListFunctions()) {
+    if (!function.IsSupported() || !absl::ascii_islower(function.name.front())) continue;
+    AddProcedure(rows, oid++, function.name, function.argument_types, function.result_columns.size() > 1 ? kRecord : function.result_type);
+    rows.SetFields({{"prokind", function.aggregate != nullptr ? "a" : function.is_window_function ? "w" : "f"},
+                    {"proisstrict", function.is_strict && function.aggregate == nullptr},
+                    {"proretset", function.create_generator != nullptr},
+                    {"provolatile", std::string(1, "isv"[static_cast<size_t>(function.volatility)])},
+                    {"provariadic", function.is_variadic ? function.argument_types.back() : TypeId{0}}});
+  }
+}
+
+void ListOperators(RowList& rows) {
+  Oid oid = kFirstOperatorOid;
+  const auto add_operator = [&](std::string_view name, TypeId left, TypeId right, TypeId result) {
+    rows.AddRow({{"oid", oid++}, {"oprname", name}, {"oprkind", left == TypeId{0} ? "l" : "b"}, {"oprleft", left}, {"oprright", right}, {"oprresult", result}});
+  };
+  // The binder has its own nodes for comparisons and for arithmetic on numbers.
+  for (const TypeDescriptor& descriptor : ListBuiltinTypes()) {
+    const TypeId type = descriptor.id;
+    if (!HasOrdering(type) || IsObjectName(type) || type == kVarchar || type == kUnknown) continue;
+    for (const char* name : {"=", "<>", "<", "<=", ">", ">="}) add_operator(name, type, type, kBoolean);
+    if (GetCategory(type) != TypeCategory::kNumber || type == kOid) continue;
+    for (const char* name : {"+", "-", "*", "/"}) add_operator(name, type, type, type);
+    if (!IsFloat(type)) add_operator("%", type, type, type);
+  }
+  add_operator("||", kText, kText, kText);
+  for (const Function& function : ListFunctions()) {
+    if (!function.IsSupported() || !function.IsOperator()) continue;
+    const std::vector<TypeId>& types = function.argument_types;
+    add_operator(function.name, types.size() == 2 ? types.front() : TypeId{0}, types.back(), function.result_type);
+  }
 }
 
 void ListAccessMethods(RowList& rows) {
@@ -154,6 +216,11 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
      "proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text, "
      "protrftypes _oid, prosrc text, probin text, prosqlbody text, proconfig _text, proacl _text",
      ListProcedures},
+    {2617, "pg_operator",
+     "oid oid, oprname name, oprnamespace oid=11, oprowner oid=10, oprkind char, oprcanmerge bool, oprcanhash bool, "
+     "oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid, oprcode regproc, oprrest regproc, "
+     "oprjoin regproc",
+     ListOperators},
     {2601, "pg_am", "oid oid, amname name, amhandler regproc, amtype char", ListAccessMethods},
     {3456, "pg_collation",
      "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=c, collisdeterministic bool=t, "
@@ -173,6 +240,11 @@ std::optional<Oid> FindProcedureOid(std::string_view name) {
   const std::vector<std::string>& names = ListProcedureNames();
   const auto entry = std::ranges::find(names, name);
   return entry == names.end() ? std::nullopt : std::optional<Oid>(kFirstProcedureOid + (entry - names.begin()));
+}
+
+std::optional<std::string> FindPseudoTypeName(Oid oid) {
+  const auto* entry = std::ranges::find(kPseudoTypes, TypeId{oid}, &std::pair<TypeId, std::string_view>::first);
+  return entry == kPseudoTypes.end() ? std::nullopt : std::optional(QuoteIdentifier(entry->second));
 }
 
 std::optional<std::string> FindProcedureName(Oid oid) {
