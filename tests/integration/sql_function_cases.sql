@@ -55,3 +55,11 @@ SELECT make_date(2023, 2, 29)
 SELECT generate_series(timestamptz '2024-03-09 12:00', '2024-03-12', '1 day'), generate_series(1.0, 0, -0.5), generate_series(9223372036854775806, 9223372036854775807) -- ordered
 SELECT generate_series(1, 2, 0)
 DROP TABLE times
+SELECT regexp_match(s, '(l+)(x)?o'), regexp_match(s, 'A', 'i'), regexp_split_to_array(s, ',|\s+'), regexp_split_to_array(s, ''), regexp_split_to_array(s, 'l*'), regexp_split_to_array(s, '$') FROM words
+SELECT s, regexp_matches(s, '[a-z]*', 'g'), regexp_matches(s, '(.),(.)'), regexp_split_to_table(s, ',') FROM words
+SELECT regexp_match('a', 'a', 'g')
+SELECT n, f, to_char(n, f) FROM unnest('{0,0.004,-0.004,0.5,-0.5,1,-1.005,10,12.5,-120,999.999,1234.5,-1234567.891}'::numeric[]) n, unnest('{9,0,999,099,909,9.9,0.00,990.09,99.90,"9,999","9,999,990.00","0,000.9",9G999D99}'::text[]) p, unnest('{"",FM}'::text[]) m, concat(m, p) f
+SELECT to_char(7, '000'), to_char(-5000000000, 'FM9,999,999,999.00'), to_char(1234, '99.9'), to_char(0, 'FM9.99'), user = current_role
+SELECT to_date('2024-02-29', 'YYYY-MM-DD'), to_date('20240102', 'yyyymmdd'), to_date('1/2/24', 'DD.MM.YYYY'), to_date('2024 3', 'YYYY-MM'), to_timestamp('2024-01-02 23:04:5', 'YYYY-MM-DD HH24:MI:SS')
+SELECT to_date('2023-02-29', 'YYYY-MM-DD')
+SELECT to_timestamp('2023-02-28 24', 'YYYY-MM-DD HH24')

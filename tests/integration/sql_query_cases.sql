@@ -123,3 +123,16 @@ EXECUTE remove (2)
 DEALLOCATE ALL
 EXECUTE remove (2)
 DROP TABLE accounts, entries
+CREATE TABLE whole (id int PRIMARY KEY, "a ""b" text, tags int[], at timestamp); INSERT INTO whole VALUES (1, 'x"', '{1,NULL}', '2024-01-02'), (2, NULL, NULL, NULL)
+SELECT row_to_json(w), to_jsonb(w.*), json_build_object('w', w), (SELECT to_json(w)) FROM whole w
+SELECT n, row_to_json(w) FROM generate_series(1, 3) n LEFT JOIN whole w ON id = n
+SELECT count(w), count(w.*), json_agg(w ORDER BY n), jsonb_agg(w ORDER BY n), json_agg(row_to_json(w) ORDER BY n) FROM generate_series(0, 3) n LEFT JOIN whole w ON id = n
+SELECT id, (SELECT json_agg(s) FROM (SELECT NULL::int AS x, n FROM generate_series(1, id) n) s) FROM whole
+SELECT to_json(id), to_json(whole) FROM whole id, (SELECT 5 AS whole) s, whole WHERE false
+SELECT row_to_json(w) FROM whole w GROUP BY tags
+UPDATE whole SET (tags, at) = (tags || id, DEFAULT), "a ""b" = 'y' RETURNING to_jsonb(whole)
+UPDATE whole SET (tags, "a ""b") = (NULL, (SELECT max(id) FROM whole)) RETURNING *
+INSERT INTO whole VALUES (1, 'z') ON CONFLICT (id) DO UPDATE SET ("a ""b", at) = ROW(excluded."a ""b", NULL) RETURNING *
+UPDATE whole SET (tags, at) = (NULL, NULL, NULL)
+SELECT id % 2, id, sum(id) OVER (PARTITION BY id % 2 ORDER BY id DESC), rank() OVER (ORDER BY id) FROM generate_series(1, 9) id ORDER BY id -- ordered
+SELECT id % 2, id, sum(id) OVER (PARTITION BY id % 2 ORDER BY id DESC) FROM generate_series(1, 9) id ORDER BY 1, 2 DESC LIMIT 7 -- ordered

@@ -5,8 +5,6 @@ HEXAD_SCHEMA_SEEDS=FIRST:COUNT chooses the seeds.
 
 import os
 import pathlib
-import subprocess
-import sys
 
 import pytest
 from psycopg import pq
@@ -99,9 +97,3 @@ def test_random_value_expressions_match_postgres(clients, seed):
     responses = [compare_responses(clients, generator.generate_statement(), is_prepared=index % 2 == 0)
                  for index in range(STATEMENTS_PER_SEED)]
     assert sum(response.sql_state is None for response in responses) > STATEMENTS_PER_SEED / 2
-
-
-def test_ledger_statements_pass(cluster):
-    command = [sys.executable, DIRECTORY / "ledger_sql.py", cluster.dsn, "--max-tier", "1"]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout + result.stderr

@@ -8,11 +8,13 @@ namespace hexad::sql {
 namespace {
 
 struct AggregateNode : Node {
-  AggregateNode(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates, SlotRange result, bool is_input_repeatable)
+  AggregateNode(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates, SlotRange result,
+                bool is_input_repeatable)
       : Node(SlotSet(result), std::move(child)),
         key_slots(std::move(key_slots)),
         aggregates(std::move(aggregates)),
-        result(result), is_input_repeatable(is_input_repeatable) {}
+        result(result),
+        is_input_repeatable(is_input_repeatable) {}
 
   SlotSet PrepareSelf(Program& program) override {
     kept_slots = output_slots - SlotSet(result);
@@ -87,7 +89,8 @@ class AggregateOperator final : public UnaryOperator {
       try {
         if (TryAggregateRows(partition)) break;
       } catch (const Error& error) {
-        if (!is_adding_row_ || !CanSplit(partition) || error.sql_state != std::string_view(sql_state::kOutOfMemory)) throw;
+        if (!is_adding_row_ || !CanSplit(partition) || error.sql_state != std::string_view(sql_state::kOutOfMemory))
+          throw;
       }
       for (size_t part = 0; part < kSplitFactor; ++part) {
         pending_partitions_.push_back({partition.index + part * partition.count, partition.count * kSplitFactor});
@@ -150,8 +153,8 @@ class AggregateOperator final : public UnaryOperator {
 
 NodePointer MakeAggregate(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates,
                           SlotRange result, bool is_input_repeatable) {
-  return std::make_unique<NodeWithOperator<AggregateNode, AggregateOperator>>(std::move(child), std::move(key_slots),
-                                                                              std::move(aggregates), result, is_input_repeatable);
+  return std::make_unique<NodeWithOperator<AggregateNode, AggregateOperator>>(
+      std::move(child), std::move(key_slots), std::move(aggregates), result, is_input_repeatable);
 }
 
 }  // namespace hexad::sql

@@ -56,7 +56,8 @@ struct SortSpecification {
   // Holds how many rows will be read at most, or NULL.
   std::optional<Slot> bound_slot;
   bool is_stable = false;
-  // The child gives the same set of rows whenever it is opened, so rows beyond the work memory can wait for a later pass.
+  // The child gives the same set of rows whenever it is opened, so rows beyond the work memory can wait for a later
+  // pass.
   bool is_input_repeatable = false;
 };
 NodePointer MakeSort(NodePointer child, SortSpecification specification);

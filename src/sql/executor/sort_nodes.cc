@@ -69,7 +69,8 @@ class KeySample {
   ByteStringList keys_;
 };
 
-// If a repeatable input exceeds the work memory, the first pass only samples its keys, and each further one sorts a range.
+// If a repeatable input exceeds the work memory, the first pass only samples its keys, and each further one sorts a
+// range.
 class SortOperator final : public UnaryOperator {
  public:
   SortOperator(const SortNode& node, Execution& execution)
@@ -142,7 +143,8 @@ class SortOperator final : public UnaryOperator {
     const size_t range = next_range_++;
     sorter_.emplace(GetExecution().context, std::nullopt);
     for (GetChild().Open(); ReadKey();) {
-      if ((range == 0 || key_ >= boundaries_[range - 1]) && (range == boundaries_.size() || key_ < boundaries_[range])) {
+      if ((range == 0 || key_ >= boundaries_[range - 1]) &&
+          (range == boundaries_.size() || key_ < boundaries_[range])) {
         sorter_->AddEntry(key_, EncodePayload());
       }
     }

@@ -28,7 +28,8 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
 const ast::Node& GetAssignedValue(const ast::Target& target) {
   if (target.val->node_case != HEXAD_AST_KIND(MULTI_ASSIGN_REF)) return *target.val;
   const PgQuery__MultiAssignRef& reference = *target.val->multi_assign_ref;
-  RejectFeatureIf(reference.source->node_case != HEXAD_AST_KIND(ROW_EXPR), "assignment of a subquery to several columns");
+  RejectFeatureIf(reference.source->node_case != HEXAD_AST_KIND(ROW_EXPR),
+                  "assignment of a subquery to several columns");
   const ast::List values = HEXAD_AST_LIST(*reference.source->row_expr, args);
   for (const ast::Node* value : values) {
     RejectFeatureIf(value->node_case == HEXAD_AST_KIND(COLUMN_REF) &&
@@ -207,8 +208,7 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
     }
     const ast::Node& value = GetAssignedValue(target);
     assignments.push_back({column, BindColumnValue(value, table.columns[column])});
-    if (table.columns[column].identity == Identity::kAlways &&
-        value.node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
+    if (table.columns[column].identity == Identity::kAlways && value.node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
       throw Error(sql_state::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", target.name);
     }
   }

@@ -109,7 +109,8 @@ const Source* FindPreservedSource(std::span<const Source> sources, Slot slot) {
     if (source.slots.count > 0 && source.slots.first == slot) return &source;
     if (source.kind != Source::Kind::kJoin || source.join_kind == JoinKind::kFull) continue;
     const size_t operand_count = source.join_kind == JoinKind::kLeft ? 1 : 2;
-    if (const Source* operand = FindPreservedSource(std::span(source.operands).first(operand_count), slot)) return operand;
+    if (const Source* operand = FindPreservedSource(std::span(source.operands).first(operand_count), slot))
+      return operand;
   }
   return nullptr;
 }

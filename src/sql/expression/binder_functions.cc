@@ -163,9 +163,11 @@ std::vector<Expression> Binder::BindArguments(std::string_view name, const ast::
 }
 
 Expression Binder::BindScalarCall(std::string_view name, const ast::FunctionCall& call) {
-  const bool is_aggregate_syntax = call.agg_star != 0 || call.agg_distinct != 0 || call.agg_filter != nullptr || call.n_agg_order > 0;
+  const bool is_aggregate_syntax =
+      call.agg_star != 0 || call.agg_distinct != 0 || call.agg_filter != nullptr || call.n_agg_order > 0;
   if (name == "row_to_json" && call.n_args == 1 && !is_aggregate_syntax) {
-    if (std::optional<Expression> row = BindRowAsJson(*call.args[0])) return MakeCall("to_json", MakeList(std::move(*row)));
+    if (std::optional<Expression> row = BindRowAsJson(*call.args[0]))
+      return MakeCall("to_json", MakeList(std::move(*row)));
   }
   const std::optional<TypeId> cast_type =
       call.n_args == 1 && ListOverloads(name).empty() ? FindTypeByName(name) : std::nullopt;
@@ -177,8 +179,8 @@ Expression Binder::BindScalarCall(std::string_view name, const ast::FunctionCall
   }
   if (cast_type) return CastExplicitly(BindExpression(*call.args[0]), {*cast_type});
   const std::vector<std::string_view>& argument_names = GetFunction(ListOverloads(name).front()).argument_names;
-  Expression result = MakeCall(name, argument_names.empty() ? BindArguments(name, call)
-                                                            : BindNamedArguments(*this, call, argument_names));
+  Expression result = MakeCall(
+      name, argument_names.empty() ? BindArguments(name, call) : BindNamedArguments(*this, call, argument_names));
   if (GetFunction(result.detail).is_window_function) {
     throw Error(sql_state::kWrongObjectType, "window function {} requires an OVER clause", name);
   }

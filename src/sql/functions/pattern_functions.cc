@@ -268,7 +268,8 @@ Value ReplaceMatches(const Arguments& arguments) {
 std::string_view GetFlagsWithoutGlobal(const Arguments& arguments) {
   const std::string_view flags = GetFlags(arguments, 2);
   if (!IsGlobal(flags)) return flags;
-  throw Error(sql_state::kInvalidParameterValue, R"({}() does not support the "global" option)", GetFunction(arguments.call.detail).name);
+  throw Error(sql_state::kInvalidParameterValue, R"({}() does not support the "global" option)",
+              GetFunction(arguments.call.detail).name);
 }
 
 // One array for each match.
@@ -299,20 +300,25 @@ std::unique_ptr<RowGenerator> GenerateMatches(const Arguments& arguments) {
 std::vector<Value> SplitAtMatches(const Arguments& arguments) {
   std::string_view rest = arguments.GetText(0);
   std::vector<Value> parts;
-  VisitMatches(arguments, GetFlagsWithoutGlobal(arguments), /*is_global=*/true, [&](std::span<const re2::StringPiece> groups) {
-    const size_t start = groups[0].data() - rest.data();
-    if (groups[0].empty() && (start == 0 || start == rest.size())) return;
-    CheckValueSize(parts.size() * sizeof(uint32_t));
-    parts.emplace_back(std::string(rest.substr(0, start)));
-    rest.remove_prefix(start + groups[0].size());
-  });
+  VisitMatches(arguments, GetFlagsWithoutGlobal(arguments), /*is_global=*/true,
+               [&](std::span<const re2::StringPiece> groups) {
+                 const size_t start = groups[0].data() - rest.data();
+                 if (groups[0].empty() && (start == 0 || start == rest.size())) return;
+                 CheckValueSize(parts.size() * sizeof(uint32_t));
+                 parts.emplace_back(std::string(rest.substr(0, start)));
+                 rest.remove_prefix(start + groups[0].size());
+               });
   parts.emplace_back(std::string(rest));
   return parts;
 }
 
-Value SplitToArray(const Arguments& arguments) { return EncodeArray(arguments.GetResultType(), SplitAtMatches(arguments)); }
+Value SplitToArray(const Arguments& arguments) {
+  return EncodeArray(arguments.GetResultType(), SplitAtMatches(arguments));
+}
 
-std::unique_ptr<RowGenerator> SplitToRows(const Arguments& arguments) { return GenerateValues(SplitAtMatches(arguments)); }
+std::unique_ptr<RowGenerator> SplitToRows(const Arguments& arguments) {
+  return GenerateValues(SplitAtMatches(arguments));
+}
 
 }  // namespace
 

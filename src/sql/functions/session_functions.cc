@@ -138,7 +138,8 @@ void AddSessionFunctions(FunctionList& list) {
   add_keyword("CURRENT_DATE", kTimestampTz, GetTransactionTime, kDate);
   add_keyword("CURRENT_TIMESTAMP", kTimestampTz, GetTransactionTime, kTimestampTz);
   add_keyword("LOCALTIMESTAMP", kTimestampTz, GetTransactionTime, kTimestamp);
-  for (const char* name : {"CURRENT_USER", "SESSION_USER", "CURRENT_ROLE", "USER"}) add_keyword(name, kText, GetUser, kText);
+  for (const char* name : {"CURRENT_USER", "SESSION_USER", "CURRENT_ROLE", "USER"})
+    add_keyword(name, kText, GetUser, kText);
   add_keyword("CURRENT_CATALOG", kText, GetDatabase, kText);
   add_keyword("CURRENT_SCHEMA", kText, GetSchema, kText);
 }

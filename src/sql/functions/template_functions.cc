@@ -6,6 +6,7 @@
 #include "absl/strings/str_replace.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/conversion.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -19,7 +20,8 @@ using enum TypeId;
 struct NumberTemplate {
   explicit NumberTemplate(std::string_view text) {
     is_padded = !text.starts_with("FM");
-    const std::string pattern = absl::StrReplaceAll(std::string(text.substr(is_padded ? 0 : 2)), {{"G", ","}, {"D", "."}});
+    const std::string pattern =
+        absl::StrReplaceAll(std::string(text.substr(is_padded ? 0 : 2)), {{"G", ","}, {"D", "."}});
     const size_t point = pattern.find('.');
     whole_part = pattern.substr(0, point);
     if (point != std::string::npos) fraction = pattern.substr(point + 1);
@@ -94,7 +96,8 @@ std::vector<std::optional<size_t>> ParseInputTemplate(std::string_view text) {
     });
     const bool is_separator = pattern == kInputPatterns.end();
     const auto item = is_separator ? std::nullopt : std::optional<size_t>(pattern - kInputPatterns.begin());
-    RejectFeatureIf(is_separator ? !IsSeparator(text.front()) || items.empty() || !items.back() : std::ranges::count(items, item) > 0,
+    RejectFeatureIf(is_separator ? !IsSeparator(text.front()) || items.empty() || !items.back()
+                                 : std::ranges::count(items, item) > 0,
                     "a template other than YYYY, MM, DD, HH24, MI and SS, each at most once, with single separators,");
     items.push_back(item);
     text.remove_prefix(is_separator ? 1 : pattern->name.size());
@@ -129,7 +132,8 @@ Value ParseWithTemplate(const Arguments& arguments) {
   RejectFeatureIf(!text.empty(), kMismatch);
   const absl::CivilSecond time(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]);
   if (!is_in_range || time.day() != fields[2]) {
-    throw Error(sql_state::kDatetimeFieldOverflow, "date/time field value out of range: {}", QuoteInput(arguments.GetText(0)));
+    throw Error(sql_state::kDatetimeFieldOverflow, "date/time field value out of range: {}",
+                QuoteInput(arguments.GetText(0)));
   }
   const int64_t timestamp = (time - absl::CivilSecond(kEpochDay)) * kMicrosecondsPerSecond;
   return CastDatetime(kTimestamp, arguments.GetResultType(), timestamp, arguments.context.GetTimeZone());

@@ -72,10 +72,12 @@ bool DependsOnRowOrder(const Aggregate& aggregate) {
 // Whether rows in the order of `keys` satisfy the query's ORDER BY.
 bool ProvidesOrder(std::span<const SortKey> keys, const Query& query) {
   return query.order.size() <= keys.size() &&
-         std::ranges::equal(query.order, keys.first(query.order.size()), [&](const OutputOrder& item, const SortKey& key) {
-           return item.is_descending == key.is_descending && item.are_nulls_first == key.are_nulls_first &&
-                  AreExpressionsEqual(query.outputs[item.output], key.expression) && !CallsVolatileFunction(key.expression);
-         });
+         std::ranges::equal(
+             query.order, keys.first(query.order.size()), [&](const OutputOrder& item, const SortKey& key) {
+               return item.is_descending == key.is_descending && item.are_nulls_first == key.are_nulls_first &&
+                      AreExpressionsEqual(query.outputs[item.output], key.expression) &&
+                      !CallsVolatileFunction(key.expression);
+             });
 }
 
 Expression MakeNotNullTest(const Expression& operand) {
@@ -220,7 +222,9 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
     root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);
   if (needs_sort) {
     // The rows of one call keep their order.
-    SortSpecification sort{.bound_slot = bound_slot, .is_stable = has_set_functions, .is_input_repeatable = input.is_repeatable && !has_set_functions};
+    SortSpecification sort{.bound_slot = bound_slot,
+                           .is_stable = has_set_functions,
+                           .is_input_repeatable = input.is_repeatable && !has_set_functions};
     for (const auto& [output, is_descending, are_nulls_first] : query.order) {
       sort.keys.push_back({MakeExpression(kColumn, {program_.slot_types[slots[output]]}, slots[output]), is_descending,
                            are_nulls_first});
@@ -303,7 +307,10 @@ JoinPlan Optimizer::PlanWindows(JoinPlan input, Query& query) {
     std::ranges::for_each(calls[0].order, move_to_slot, &SortKey::expression);
     input.root = MakeCompute(std::move(input.root), std::move(keys));
     std::vector<SortKey> order = ListWindowOrder(calls[0]);
-    if (!order.empty() && !input.is_ordered) {input.root = MakeSort(std::move(input.root), {.keys = std::move(order), .is_input_repeatable = input.is_repeatable});}
+    if (!order.empty() && !input.is_ordered) {
+      input.root =
+          MakeSort(std::move(input.root), {.keys = std::move(order), .is_input_repeatable = input.is_repeatable});
+    }
     input = {MakeWindow(std::move(input.root), std::move(calls))};
   }
   return {std::move(input.root), provides_order};

@@ -24,8 +24,13 @@ constexpr Oid kFirstOperatorOid = 15000;
 constexpr TypeId kCString{2275};
 constexpr TypeId kInternal{2281};
 constexpr TypeId kRecord{2249};
-constexpr auto kPseudoTypes = std::to_array<std::pair<TypeId, std::string_view>>({
-    {kRecord, "record"}, {kCString, "cstring"}, {kAnyType, "any"}, {kAnyArray, "anyarray"}, {kInternal, "internal"}, {kAnyElement, "anyelement"}, {kAnyEnum, "anyenum"}});
+constexpr auto kPseudoTypes = std::to_array<std::pair<TypeId, std::string_view>>({{kRecord, "record"},
+                                                                                  {kCString, "cstring"},
+                                                                                  {kAnyType, "any"},
+                                                                                  {kAnyArray, "anyarray"},
+                                                                                  {kInternal, "internal"},
+                                                                                  {kAnyElement, "anyelement"},
+                                                                                  {kAnyEnum, "anyenum"}});
 
 constexpr auto kProcedureSuffixes = std::to_array<std::string_view>({"in", "out", "recv", "send"});
 
@@ -72,7 +77,15 @@ void AddTypeAndArray(RowList& rows, TypeId type, Oid owner) {
 void ListTypes(RowList& rows) {
   for (const TypeDescriptor& type : ListBuiltinTypes()) AddTypeAndArray(rows, type.id, kInitialUserOid);
   for (const auto& [type, name] : kPseudoTypes) {
-    rows.AddRow({{"oid", type}, {"typname", name}, {"typnamespace", kPgCatalogOid}, {"typowner", kInitialUserOid}, {"typtype", "p"}, {"typcategory", "P"}, {"typlen", -1}, {"typalign", "i"}, {"typstorage", "p"}});
+    rows.AddRow({{"oid", type},
+                 {"typname", name},
+                 {"typnamespace", kPgCatalogOid},
+                 {"typowner", kInitialUserOid},
+                 {"typtype", "p"},
+                 {"typcategory", "P"},
+                 {"typlen", -1},
+                 {"typalign", "i"},
+                 {"typstorage", "p"}});
   }
   for (const auto& [oid, type] : rows.catalog->enum_types) AddTypeAndArray(rows, TypeId{oid}, GetRoleOid(type.owner));
 }
@@ -102,11 +115,17 @@ const std::vector<std::string>& ListProcedureNames() {
   return names;
 }
 
-void AddProcedure(RowList& rows, Oid oid, std::string_view name, std::span<const TypeId> argument_types, TypeId result_type) {
+void AddProcedure(RowList& rows, Oid oid, std::string_view name, std::span<const TypeId> argument_types,
+                  TypeId result_type) {
   std::vector<Value> oids;
   oids.reserve(argument_types.size());
   for (const TypeId type : argument_types) oids.emplace_back(static_cast<int64_t>(type));
-  rows.AddRow({{"oid", oid}, {"proname", name}, {"prosrc", name}, {"pronargs", oids.size()}, {"proargtypes", EncodeArray(kOidVector, oids)}, {"prorettype", result_type}});
+  rows.AddRow({{"oid", oid},
+               {"proname", name},
+               {"prosrc", name},
+               {"pronargs", oids.size()},
+               {"proargtypes", EncodeArray(kOidVector, oids)},
+               {"prorettype", result_type}});
 }
 
 // Drivers recognize a type's kind by the names of these functions.
@@ -120,14 +139,19 @@ void AddInputOutputProcedures(RowList& rows, const std::string& prefix, TypeId t
 }
 
 void ListProcedures(RowList& rows) {
-  for (const char* name : {"heap_tableam_handler", "bthandler"}) AddProcedure(rows, *FindProcedureOid(name), name, {&kInternal, 1}, kInternal);
+  for (const char* name : {"heap_tableam_handler", "bthandler"})
+    AddProcedure(rows, *FindProcedureOid(name), name, {&kInternal, 1}, kInternal);
   AddInputOutputProcedures(rows, "array_", kAnyArray);
   AddInputOutputProcedures(rows, "enum_", kAnyEnum);
-  for (const TypeDescriptor& type : ListBuiltinTypes()) AddInputOutputProcedures(rows, GetProcedurePrefix(type.id), type.id);
+  for (const TypeDescriptor& type : ListBuiltinTypes())
+    AddInputOutputProcedures(rows, GetProcedurePrefix(type.id), type.id);
   for (Oid oid = kFirstFunctionOid; const Function& function : ListFunctions()) {
     if (!function.IsSupported() || !absl::ascii_islower(function.name.front())) continue;
-    AddProcedure(rows, oid++, function.name, function.argument_types, function.result_columns.size() > 1 ? kRecord : function.result_type);
-    rows.SetFields({{"prokind", function.aggregate != nullptr ? "a" : function.is_window_function ? "w" : "f"},
+    AddProcedure(rows, oid++, function.name, function.argument_types,
+                 function.result_columns.size() > 1 ? kRecord : function.result_type);
+    rows.SetFields({{"prokind", function.aggregate != nullptr ? "a"
+                                : function.is_window_function ? "w"
+                                                              : "f"},
                     {"proisstrict", function.is_strict && function.aggregate == nullptr},
                     {"proretset", function.create_generator != nullptr},
                     {"provolatile", std::string(1, "isv"[static_cast<size_t>(function.volatility)])},
@@ -138,7 +162,12 @@ void ListProcedures(RowList& rows) {
 void ListOperators(RowList& rows) {
   Oid oid = kFirstOperatorOid;
   const auto add_operator = [&](std::string_view name, TypeId left, TypeId right, TypeId result) {
-    rows.AddRow({{"oid", oid++}, {"oprname", name}, {"oprkind", left == TypeId{0} ? "l" : "b"}, {"oprleft", left}, {"oprright", right}, {"oprresult", result}});
+    rows.AddRow({{"oid", oid++},
+                 {"oprname", name},
+                 {"oprkind", left == TypeId{0} ? "l" : "b"},
+                 {"oprleft", left},
+                 {"oprright", right},
+                 {"oprresult", result}});
   };
   // The binder has its own nodes for comparisons and for arithmetic on numbers.
   for (const TypeDescriptor& descriptor : ListBuiltinTypes()) {
@@ -244,7 +273,7 @@ std::optional<Oid> FindProcedureOid(std::string_view name) {
 
 std::optional<std::string> FindPseudoTypeName(Oid oid) {
   const auto* entry = std::ranges::find(kPseudoTypes, TypeId{oid}, &std::pair<TypeId, std::string_view>::first);
-  return entry == kPseudoTypes.end() ? std::nullopt : std::optional(QuoteIdentifier(entry->second));
+  return entry == kPseudoTypes.end() ? std::nullopt : std::optional(QuoteIdentifier(std::string(entry->second)));
 }
 
 std::optional<std::string> FindProcedureName(Oid oid) {

@@ -49,11 +49,48 @@ TEST(QueryTest, JoinByIndexNeedsNoMemoryForItsTables) {
       kSmallMemory);
 }
 
+TEST(QueryTest, SortsAndGroupsOfTablesTakeSeveralPassesBeyondTheWorkMemory) {
+  const auto run_queries = [](const DatabaseOptions& options) {
+    std::vector<std::string> responses;
+    RunWithServer(
+        [&](TestServer& server) {
+          TestClient client(server);
+          CreateNumberedTable(client, 6000, 100);
+          for (const char* query : {
+                   "SELECT a.id, length(a.padding) FROM t a JOIN t b ON b.id = -a.k ORDER BY b.padding, a.id % 7, a.id "
+                   "DESC",
+                   "SELECT id, sum(k) OVER (PARTITION BY id % 5 ORDER BY padding, -id) FROM t ORDER BY id % 5, "
+                   "padding, -id",
+                   "SELECT id % 5000, count(*), sum(k), count(DISTINCT k) FROM t GROUP BY 1, padding ORDER BY padding, "
+                   "1",
+                   "SELECT count(*), sum(n) FROM (SELECT length(max(padding)) AS n FROM t GROUP BY k) s",
+               }) {
+            responses.push_back(client.Query(query));
+            EXPECT_THAT(responses.back(), HasSubstr(",")) << query;
+          }
+        },
+        options);
+    return responses;
+  };
+  EXPECT_TRUE(run_queries(kSmallMemory) == run_queries({}));
+}
+
+TEST(QueryTest, InputThatCanChangeIsReadOnlyOnce) {
+  RunWithServer(
+      [](TestServer& server) {
+        TestClient client(server);
+        CreateNumberedTable(client, 6000, 100);
+        EXPECT_EQ(client.Query("SELECT count(*) FROM t GROUP BY padding, random()"), "53200");
+        EXPECT_EQ(client.Query("SELECT id FROM t, generate_series(1, 2) ORDER BY padding, random()"), "53200");
+      },
+      kSmallMemory);
+}
+
 TEST(QueryTest, EveryBufferIsLimitedAndReleased) {
   RunWithServer(
       [](TestServer& server) {
         TestClient client(server);
-        const std::string rows = "(SELECT n, repeat('x', 100) || n AS s FROM generate_series(1, 20000) n)";
+        const std::string rows = "(SELECT n, repeat('x', 100) || n AS s FROM generate_series(1, 20000) n LIMIT 20000)";
         for (const char* pattern : {
                  "SELECT s FROM {0} a GROUP BY s",
                  "SELECT count(DISTINCT s) FROM {0} a",

@@ -1,0 +1,54 @@
+"""Runs ledger statements, psql, pg_dump, ORMs and JDBC's metadata calls with their defaults, and sqlsmith."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from sql_client import SqlClient, create_reference_database
+
+DIRECTORY = Path(__file__).parent / "tool_checks"
+JDBC_DRIVER = "/usr/share/java/postgresql.jar"
+
+
+def list_failed_checks(*command):
+    """Returns the line of each check that `command` does not report as passed."""
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert re.search(r"^[1-9]\d* of \d+ pass$", result.stdout, re.MULTILINE), result.stdout + result.stderr
+    return re.findall(r"^(?:FAIL|REFUSED|WRONG|ERROR) .*", result.stdout, re.MULTILINE)
+
+
+def test_ledger_statements_pass_except_views_and_privileges(cluster):
+    failures = list_failed_checks(sys.executable, DIRECTORY / "ledger_sql.py", cluster.dsn, "--max-tier", "2")
+    assert [line.split(":")[0] for line in failures] == ["REFUSED tier 2 view", "REFUSED tier 2 grant"], failures
+
+
+def test_psql_and_pg_dump_pass_except_parallel_dump(cluster, postgres):
+    failures = list_failed_checks(sys.executable, DIRECTORY / "pg_dump_psql.py", cluster.dsn,
+                                  "--reference-dsn", create_reference_database(postgres.dsn))
+    assert len(failures) == 1 and "pg_export_snapshot is not supported" in failures[0], failures
+
+
+@pytest.mark.parametrize("name", ["sqlalchemy_alembic.py", "django_orm.py"])
+def test_orm_passes(cluster, name):
+    assert list_failed_checks(sys.executable, DIRECTORY / name, cluster.dsn) == []
+
+
+def test_jdbc_metadata_passes(cluster):
+    assert list_failed_checks("java", "-cp", JDBC_DRIVER, DIRECTORY / "JdbcMetadata.java", cluster.dsn) == []
+
+
+def test_sqlsmith_breaks_no_connection(cluster):
+    with SqlClient(cluster.dsn) as client:
+        client.execute_checked("CREATE TABLE smith (id int PRIMARY KEY, amount numeric, note text, posted date);"
+                               "INSERT INTO smith SELECT n, n / 4.0, nullif(n % 3, 0), '2024-01-31' "
+                               "FROM generate_series(1, 9) n")
+        result = subprocess.run(["sqlsmith", f"--target={cluster.dsn}", "--seed=1", "--max-queries=2000", "--verbose"],
+                                capture_output=True, text=True)
+        assert result.returncode == 0, result.stderr
+        # sqlsmith prints a period for each success, and C for each broken connection.
+        progress = "".join(re.findall(r"^[.eStC]+$", result.stderr, re.MULTILINE))
+        assert "." in progress and "C" not in progress, result.stderr
+        client.execute_checked("DROP TABLE smith")
