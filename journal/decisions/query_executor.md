@@ -37,6 +37,9 @@ it is dropped. So an indexed join never fails for memory.
 ## Memory, cancellation and depth
 
 Operators allocate from `QueryMemory`, which charges the session's budget. Nothing spills, because a server has no disk of its own.
+A sort or a grouping that overflows reads its input again instead: the sort once for each range of keys, which it chooses from a sample,
+and the grouping once for each hash partition. The time is quadratic, so there are at most 64 parts. The optimizer allows it only if every
+read gives the same rows, which excludes subqueries: a join's order changes when it switches to its hash table, and with it a `LIMIT`'s rows.
 Every loop that can produce rows without reading a page checks for cancellation. Each recursive step checks the fiber's remaining stack
 (`stack_guard.h`), since a flat list of tables or `WITH` queries becomes a deep tree.
 

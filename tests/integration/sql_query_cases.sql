@@ -130,9 +130,6 @@ SELECT count(w), count(w.*), json_agg(w ORDER BY n), jsonb_agg(w ORDER BY n), js
 SELECT id, (SELECT json_agg(s) FROM (SELECT NULL::int AS x, n FROM generate_series(1, id) n) s) FROM whole
 SELECT to_json(id), to_json(whole) FROM whole id, (SELECT 5 AS whole) s, whole WHERE false
 SELECT row_to_json(w) FROM whole w GROUP BY tags
-UPDATE whole SET (tags, at) = (tags || id, DEFAULT), "a ""b" = 'y' RETURNING to_jsonb(whole)
-UPDATE whole SET (tags, "a ""b") = (NULL, (SELECT max(id) FROM whole)) RETURNING *
-INSERT INTO whole VALUES (1, 'z') ON CONFLICT (id) DO UPDATE SET ("a ""b", at) = ROW(excluded."a ""b", NULL) RETURNING *
-UPDATE whole SET (tags, at) = (NULL, NULL, NULL)
+UPDATE whole SET "a ""b" = 'y' RETURNING to_jsonb(whole)
 SELECT id % 2, id, sum(id) OVER (PARTITION BY id % 2 ORDER BY id DESC), rank() OVER (ORDER BY id) FROM generate_series(1, 9) id ORDER BY id -- ordered
 SELECT id % 2, id, sum(id) OVER (PARTITION BY id % 2 ORDER BY id DESC) FROM generate_series(1, 9) id ORDER BY 1, 2 DESC LIMIT 7 -- ordered

@@ -36,7 +36,7 @@ class KeySample {
   void AddRow(std::string_view key, size_t payload_bytes) {
     unsampled_bytes_ += static_cast<int64_t>(kEntryOverheadBytes + key.size() + payload_bytes);
     while (unsampled_bytes_ > stride_bytes_) {
-      keys_.Append(key);
+      keys_.Append(key.substr(0, kMaxKeyBytes));
       // An irregular stride cannot follow a period of the input.
       unsampled_bytes_ -= stride_bytes_ / 2 + static_cast<int64_t>(random_() % stride_bytes_) + 1;
     }
@@ -62,6 +62,8 @@ class KeySample {
   static constexpr size_t kKeysPerLimit = 1024;
   static constexpr size_t kKeysPerPass = 768;
   static constexpr size_t kMaxPassCount = 64;
+  // A prefix of a key is a boundary too.
+  static constexpr size_t kMaxKeyBytes = 256;
 
   const int64_t stride_bytes_;
   int64_t unsampled_bytes_ = 0;

@@ -24,24 +24,6 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
   return error == std::errc() && end == text.end() ? std::optional(integer) : std::nullopt;
 }
 
-// In SET (a, b) = (x, y), each target has the whole row.
-const ast::Node& GetAssignedValue(const ast::Target& target) {
-  if (target.val->node_case != HEXAD_AST_KIND(MULTI_ASSIGN_REF)) return *target.val;
-  const PgQuery__MultiAssignRef& reference = *target.val->multi_assign_ref;
-  RejectFeatureIf(reference.source->node_case != HEXAD_AST_KIND(ROW_EXPR),
-                  "assignment of a subquery to several columns");
-  const ast::List values = HEXAD_AST_LIST(*reference.source->row_expr, args);
-  for (const ast::Node* value : values) {
-    RejectFeatureIf(value->node_case == HEXAD_AST_KIND(COLUMN_REF) &&
-                        HEXAD_AST_LIST(*value->column_ref, fields).back()->node_case == HEXAD_AST_KIND(A_STAR),
-                    "* in a row constructor");
-  }
-  if (std::ssize(values) != reference.ncolumns) {
-    throw Error(sql_state::kSyntaxError, "number of columns does not match number of values");
-  }
-  return *values[reference.colno - 1];
-}
-
 }  // namespace
 
 void CheckComparable(Type type) {
@@ -206,9 +188,9 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
     if (std::ranges::find(assignments, column, &Assignment::column) != assignments.end()) {
       throw Error(sql_state::kSyntaxError, R"(multiple assignments to same column "{}")", target.name);
     }
-    const ast::Node& value = GetAssignedValue(target);
-    assignments.push_back({column, BindColumnValue(value, table.columns[column])});
-    if (table.columns[column].identity == Identity::kAlways && value.node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
+    assignments.push_back({column, BindColumnValue(*target.val, table.columns[column])});
+    if (table.columns[column].identity == Identity::kAlways &&
+        target.val->node_case != HEXAD_AST_KIND(SET_TO_DEFAULT)) {
       throw Error(sql_state::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", target.name);
     }
   }

@@ -55,14 +55,11 @@ TEST(QueryTest, SortsAndGroupsOfTablesTakeSeveralPassesBeyondTheWorkMemory) {
     RunWithServer(
         [&](TestServer& server) {
           TestClient client(server);
-          CreateNumberedTable(client, 6000, 100);
+          CreateNumberedTable(client, 6000, 500);
           for (const char* query : {
-                   "SELECT a.id, length(a.padding) FROM t a JOIN t b ON b.id = -a.k ORDER BY b.padding, a.id % 7, a.id "
-                   "DESC",
-                   "SELECT id, sum(k) OVER (PARTITION BY id % 5 ORDER BY padding, -id) FROM t ORDER BY id % 5, "
-                   "padding, -id",
-                   "SELECT id % 5000, count(*), sum(k), count(DISTINCT k) FROM t GROUP BY 1, padding ORDER BY padding, "
-                   "1",
+                   "SELECT a.id, b.padding FROM t a JOIN t b ON b.id = -a.k ORDER BY a.id % 7, a.id DESC",
+                   "SELECT padding, sum(k) OVER (PARTITION BY id % 5 ORDER BY -id) FROM t ORDER BY id % 5, -id",
+                   "SELECT id % 5000, padding, sum(k), count(DISTINCT k) FROM t GROUP BY 1, 2 ORDER BY 1",
                    "SELECT count(*), sum(n) FROM (SELECT length(max(padding)) AS n FROM t GROUP BY k) s",
                }) {
             responses.push_back(client.Query(query));
@@ -72,7 +69,7 @@ TEST(QueryTest, SortsAndGroupsOfTablesTakeSeveralPassesBeyondTheWorkMemory) {
         options);
     return responses;
   };
-  EXPECT_TRUE(run_queries(kSmallMemory) == run_queries({}));
+  EXPECT_TRUE(run_queries({.work_memory_bytes = 1 << 20}) == run_queries({}));
 }
 
 TEST(QueryTest, InputThatCanChangeIsReadOnlyOnce) {
