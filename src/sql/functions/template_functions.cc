@@ -122,7 +122,8 @@ Value ParseWithTemplate(const Arguments& arguments) {
     if (items[index]) {
       const InputPattern& pattern = kInputPatterns[*items[index]];
       int& field = fields[*items[index]];
-      size = std::from_chars(text.data(), text.data() + std::min(text.size(), pattern.width), field).ptr - text.data();
+      const std::string digits(text.substr(0, pattern.width));
+      size = std::from_chars(digits.data(), digits.data() + digits.size(), field).ptr - digits.data();
       const bool is_delimited = index + 1 == items.size() || !items[index + 1];
       RejectFeatureIf((size < pattern.width && !is_delimited) || field < pattern.min_value, kMismatch);
       is_in_range &= field <= pattern.max_value;
