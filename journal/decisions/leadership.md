@@ -58,6 +58,40 @@ The guess that the hops inside the writer were most of a lone read was wrong: on
 idle cores. Throughput there fell by 7%, perhaps because a probe now waits for the slowest of four and not the fourth of six;
 the two builds also differed in other commits. On a real network the round trip decides, and the gain is the overlap.
 
+## Rounds for ordinary applications
+
+A withdrawal with a round trip for each statement (`withdrawals` in `scripts/bench applications`) ran at a third of
+PostgreSQL's rate: each of its four statements waited 1.1 to 1.6 ms for a round. The variants are in commit 0dfaa63, selected by
+environment variables. An idle 32-core virtual machine, 12 nodes, pgbench for 2 s with the sums checked; transactions/s, as the
+median (range) of three runs that alternated with 9943ee9.
+
+| Variant | 8 clients | 32 clients | 256 clients | First `SELECT` at 32, ms |
+|---|---|---|---|---|
+| 9943ee9 | 1,230 (1,210 to 1,270) | 3,430 (3,410 to 3,530) | 16,800 (16,500 to 17,300) | 1.62 |
+| A: probes every 50 µs or third of a round trip, also under write load | 1,420 (1,330 to 1,500) | 4,800 (4,760 to 4,800) | 20,500 (20,200 to 21,400) | 0.98 |
+| B: A, on connections of their own, on one loop | 1,600 (1,570 to 1,640) | 5,620 (5,540 to 5,760) | 24,200 (23,900 to 24,200) | 0.76 |
+| C: A, on connections of the requesting session's loop | 1,670 (1,610 to 1,680) | 5,500 (5,470 to 5,680) | 23,800 (22,600 to 23,900) | 0.75 |
+| D: B, with `max_spin_duration` at 200 µs in every node and server | 2,370 (2,330 to 2,420) | 7,790 (7,260 to 7,890) | 26,900 (26,800 to 29,100) | 0.41 |
+| PostgreSQL, four of six | 3,230 (3,180 to 3,300) | 10,100 (10,000 to 10,300) | 17,500 (17,000 to 18,500) | 0.22 |
+
+The guess that removing the last thread handoff (C) would matter was wrong. Waking a sleeping core costs more than everything else
+in a round, as D shows. C also needs six connections for each session loop, and lets one long statement delay everybody's round.
+
+B was chosen. Its connections open only once probes are frequent, so a new writer's first read needs no handshake, which had ruled
+them out before. D would make every loop poll under every load. Instead, only the loops on a probe's path poll longer, and only
+while probes are under 1 ms apart. That can occupy the probe loop and one core on each of four nodes. Beyond a round trip of 1 ms,
+probes under write load still do not overlap, because there the network is the scarce resource.
+
+Two kinds of round are skipped, as they prove nothing new:
+
+- Plain reads after the first at one REPEATABLE READ snapshot. Only their check of the catalog version needed a round. Errors and
+  schema statements still take one, since a stale catalog could give a false "no such column".
+- `INSERT ... VALUES ... RETURNING` in a transaction block. It also waited for the last commit to its leaf, which at the end of an
+  ascending key is nearly always undurable. It now waits only for the schema and for the sequence's reservation.
+
+`UPDATE ... RETURNING` of a row that the transaction has locked and read was considered, and keeps its round. A successor may have
+changed that row since, so the reply would be a stale read under P4, even though the transaction can no longer commit.
+
 ## Detecting a dead writer
 
 A needless failover costs more than a late one, so a replica needs two signs: the writer's address refuses it or holds
