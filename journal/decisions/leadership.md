@@ -61,7 +61,7 @@ the two builds also differed in other commits. On a real network the round trip 
 ## Rounds for ordinary applications
 
 A withdrawal with a round trip for each statement (`withdrawals` in `scripts/bench applications`) ran at a third of
-PostgreSQL's rate: each of its four statements waited 1.1 to 1.6 ms for a round. The variants are in commit 0dfaa63, selected by
+PostgreSQL's rate: each of its four statements waited 1.1 to 1.6 ms for a round. The variants are in commit 0ed8d1e, selected by
 environment variables. An idle 32-core virtual machine, 12 nodes, pgbench for 2 s with the sums checked; transactions/s, as the
 median (range) of three runs that alternated with 9943ee9.
 
