@@ -1,6 +1,7 @@
 #include "volume/failover/leadership_rounds.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
@@ -14,7 +15,10 @@ namespace {
 
 // Probes overlap, so that a read waits for little more than one round trip, but each costs four messages and wake-ups.
 constexpr size_t kMaxPendingProbeCount = 4;
-constexpr Duration kMinOverlapInterval = 250us;
+int GetSetting(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
+const Duration kMinOverlapInterval = 1us * GetSetting("X_OVERLAP", 250);
+const int kBeside = GetSetting("X_BESIDE", 1);
+const int kLoop = GetSetting("X_LOOP", 0);
 // Under write load the network is scarce, and a batch serves a read within a commit's latency anyway.
 constexpr Duration kMinIntervalBesideBatches = 2ms;
 // A probe goes to the other voters too after two round trips, and at least this long.
@@ -92,7 +96,7 @@ TimePoint LeadershipRounds::BeginProbeIfDue(TimePoint now) {
   Duration interval{};
   if (probes_.size() >= kMaxPendingProbeCount) {
     interval = kMetadataHedgeDelay;
-  } else if (callbacks_.has_unsealed_records() || last_begun_round_ >= round) {
+  } else if (kBeside && (callbacks_.has_unsealed_records() || last_begun_round_ >= round)) {
     interval = std::clamp(round_trip_, kMinIntervalBesideBatches, kMetadataHedgeDelay);
   } else if (!probes_.empty()) {
     interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), kMinOverlapInterval);
@@ -152,7 +156,18 @@ void LeadershipRounds::QueryWitnesses(TimePoint now) {
     pb::LeadershipProbe request;
     request.set_segment(route_->segment);
     request.set_copy_id(route_->rule.GetMembers()[index].id());
-    route_->nodes[index]->GetClient()->StartCall(
+    std::shared_ptr<RpcClient> client = route_->nodes[index]->GetClient();
+    if (kLoop != 0) {
+      EventLoop* loop = kLoop == 1 ? &loop_ : EventLoop::GetCurrent();
+      Connection& connection = witness.connections[loop];
+      if (*connection.is_open) {
+        client = connection.client;
+      } else if (++connection.query_count % 32 == 0) {
+        if (!connection.client) connection.client = std::make_shared<RpcClient>(state_.environment.GetNetwork(), *loop, client->GetAddress());
+        connection.client->StartCall(request, now + 1s, [is_open = connection.is_open](const absl::StatusOr<std::string_view>& body) { *is_open = body.ok(); });
+      }
+    }
+    client->StartCall(
         request, now + state_.options.silence_timeout,
         [this, route = route_, route_number = route_number_, index,
          query = Probe{last_probe_.round, now}](const absl::StatusOr<std::string_view>& body) {

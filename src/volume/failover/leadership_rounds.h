@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -45,6 +46,11 @@ class LeadershipRounds {
   void Abort();
 
  private:
+  struct Connection {
+    size_t query_count = 0;
+    std::shared_ptr<RpcClient> client;
+    std::shared_ptr<std::atomic<bool>> is_open = std::make_shared<std::atomic<bool>>(false);
+  };
   // A member of the probed segment.
   struct Witness {
     Backoff backoff;
@@ -53,6 +59,7 @@ class LeadershipRounds {
     // The latest rounds that it has been asked about, and has vouched for.
     uint64_t queried_round = 0;
     uint64_t vouched_round = 0;
+    std::map<EventLoop*, Connection> connections;
   };
   struct Probe {
     uint64_t round;
