@@ -12,6 +12,7 @@
 #include "runtime/system_environment.h"
 #include "storage/copy/chunk_indexer.h"
 #include "storage/copy/manifest.h"
+#include "storage/deltas/delta_writer.h"
 #include "storage/pages/materializer.h"
 #include "storage/service/batch_read.h"
 #include "tools/bench/statistics.h"
@@ -106,7 +107,9 @@ class NodeBenchmark {
         store_(environment, storage_options_, FormatDirectory(environment, storage_options_)),
         cache_(options.cache_mebibytes << 20),
         indexer_(store_, storage_options_),
-        materializer_(store_, cache_, storage_options_, environment.CreateEventLoop("materializer")),
+        background_loop_(environment.CreateEventLoop("materializer")),
+        materializer_(store_, cache_, storage_options_, background_loop_),
+        delta_writer_(store_, background_loop_),
         executor_(store_, cache_),
         builders_(options.copy_count),
         pages_(options.page_count) {
@@ -118,6 +121,7 @@ class NodeBenchmark {
     }
     indexer_.Start();
     materializer_.Start();
+    delta_writer_.Start();
   }
 
   void LoadPages() {
@@ -302,7 +306,9 @@ class NodeBenchmark {
   CopyStore store_;
   PageCache cache_;
   ChunkIndexer indexer_;
+  EventLoop& background_loop_;
   Materializer materializer_;
+  DeltaWriter delta_writer_;
   BatchReadExecutor executor_;
   std::vector<CopyPointer> copies_;
 

@@ -29,6 +29,7 @@ constexpr size_t kMaxLoggedNameBytes = 100;
 // here.
 constexpr std::array kPermissions = {
     Permission{"hexad.pb.CompareCopiesRequest", kStorage},
+    Permission{"hexad.pb.FetchDeltaRequest", kStorage},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
     // From a relay. A node can fetch the same pages for repair.

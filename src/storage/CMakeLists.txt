@@ -26,6 +26,12 @@ hexad_add_library(storage
     copy/redo_block_pool.cc
     copy/redo_index.cc
     copy/run_marker.cc
+    deltas/delta_file.cc
+    deltas/delta_format.cc
+    deltas/delta_list.cc
+    deltas/delta_loader.cc
+    deltas/delta_policy.cc
+    deltas/delta_writer.cc
     pages/cleaning_policy.cc
     pages/match_reuse.cc
     pages/materializer.cc
@@ -34,7 +40,9 @@ hexad_add_library(storage
     pages/page_file.cc
     pages/page_image.cc
     pages/page_store.cc
+    pages/redo_application.cc
     repair/catch_up_throttle.cc
+    repair/delta_transfer.cc
     repair/file_check.cc
     repair/gossip.cc
     repair/page_shrinker.cc

@@ -17,9 +17,17 @@ uint64_t ComputePinnedWalBytes(CopyStore& store) {
     if (!copy->HasPages()) continue;
     const Lsn materializable_lsn = store.GetEpochs().GetMaterializableLsn(*copy);
     if (materializable_lsn >= std::min(copy->chain.GetScl(), store.GetEpochs().GetDurableLsn())) continue;
-    first_file = std::min(first_file, copy->chain.GetOldestFile(materializable_lsn));
+    first_file = std::min(first_file, copy->chain.GetOldestFile(std::max(materializable_lsn, copy->chain.GetBase())));
   }
   return wal.GetFileBytes(first_file) - wal.GetFileBytes(current_file);
+}
+
+uint64_t ComputePinnedDeltaBytes(CopyStore& store) {
+  uint64_t total_bytes = 0;
+  for (const auto& [segment, copy] : store.GetCopies()) {
+    if (copy->HasPages()) total_bytes += copy->deltas.GetFileBytes(store.GetEpochs().GetMaterializableLsn(*copy));
+  }
+  return total_bytes;
 }
 
 }  // namespace
@@ -27,11 +35,11 @@ uint64_t ComputePinnedWalBytes(CopyStore& store) {
 pb::HeldSpaceLevels ComputeHeldSpaceLevels(CopyStore& store, uint64_t held_bytes) {
   pb::HeldSpaceLevels levels;
   if (held_bytes == 0) return levels;
-  const auto wal_bytes = static_cast<int64_t>(ComputePinnedWalBytes(store));
+  const auto file_bytes = static_cast<int64_t>(ComputePinnedWalBytes(store) + ComputePinnedDeltaBytes(store));
   const auto redo_bytes = static_cast<int64_t>(held_bytes);
   const DiskSpaceMonitor& space = store.GetDiskSpace();
-  levels.set_projected(space.ComputeLevel(wal_bytes / kGrowthDivisor, redo_bytes / kGrowthDivisor));
-  levels.set_released(space.ComputeLevel(-wal_bytes, -redo_bytes));
+  levels.set_projected(space.ComputeLevel(file_bytes / kGrowthDivisor, redo_bytes / kGrowthDivisor));
+  levels.set_released(space.ComputeLevel(-file_bytes, -redo_bytes));
   return levels;
 }
 

@@ -24,9 +24,9 @@ std::string GetRetiredName(int number, std::string_view name) {
   return fmt::format("{}{}.{}", kRetiredFilePrefix, number, name);
 }
 
-// The part of a page file's name that identifies its copy.
-std::string GetCopyPrefix(std::string_view page_file_name) {
-  return std::string(page_file_name.substr(0, page_file_name.rfind('-')));
+// The part of a page file's or delta file's name that identifies its copy.
+std::string GetCopyLabel(std::string_view file_name) {
+  return std::string(file_name.substr(0, file_name.rfind('-')).substr(file_name.find('-') + 1));
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ absl::Status RetireFiles(Disk& disk) {
     std::ranges::copy_if(all_names, std::back_inserter(names), predicate);
   };
   select_names([](const std::string& name) { return ParseWalFileName(name).has_value(); });
-  select_names([](const std::string& name) { return name.starts_with(kPageFilePrefix); });
+  select_names(IsCopyFileName);
   select_names([](const std::string& name) { return name == kManifestFileName; });
 
   // The lowest number that overwrites nothing, and whose files are not a complete directory already.
@@ -134,16 +134,15 @@ void RetiredFileCollector::DeleteUnneededFiles(std::span<const pb::Membership> m
 }
 
 void RetiredFileCollector::SelectUnneededFiles() {
-  std::set<std::string> needed_copy_prefixes;
+  std::set<std::string> needed_copy_labels;
   for (const pb::Membership& membership : memberships_) {
     for (const uint64_t copy_id : ListNeededCopies(QuorumRule(membership))) {
-      needed_copy_prefixes.insert(GetCopyPrefix(GetPageFileName(copy_id, 0)));
+      needed_copy_labels.insert(GetCopyLabel(GetPageFileName(copy_id, 0)));
     }
   }
   const auto unneeded = std::ranges::partition(kept_names_, [&](std::string_view name) {
     name.remove_prefix(name.find('.') + 1);
-    return name.starts_with(kPageFilePrefix) ? needed_copy_prefixes.contains(GetCopyPrefix(name))
-                                             : !needed_copy_prefixes.empty();
+    return IsCopyFileName(name) ? needed_copy_labels.contains(GetCopyLabel(name)) : !needed_copy_labels.empty();
   });
   if (unneeded.empty()) return;
   if (unneeded_names_.empty()) Spawn([this] { DeleteFiles(); });

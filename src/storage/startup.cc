@@ -79,7 +79,7 @@ class Startup {
     }
     // The first WAL file alone is what an interrupted FormatStore leaves.
     is_empty_ = std::ranges::none_of(names, [](const std::string& name) {
-      return name == kManifestFileName || name.starts_with(kPageFilePrefix) ||
+      return name == kManifestFileName || IsCopyFileName(name) ||
              ParseWalFileName(name).value_or(kFirstWalFile) != kFirstWalFile;
     });
     return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include "rpc/relay_server.h"
 #include "runtime/fiber.h"
 #include "storage/copy/chunk_indexer.h"
+#include "storage/deltas/delta_loader.h"
 #include "storage/node_run.h"
 #include "storage/registration_monitor.h"
 #include "storage/repair/page_shrinker.h"
@@ -33,8 +34,9 @@ class StorageNode::Components {
         indexer_(*store_, options),
         page_cache_(options.page_cache_bytes, std::move(is_memory_low)),
         materializer_(*store_, page_cache_, options, background_loop_),
+        delta_writer_(*store_, background_loop_),
         transfer_(*store_, options, background_loop_, page_throttle_),
-        gossip_(*store_, options, peers_, transfer_, materializer_),
+        gossip_(*store_, options, peers_, transfer_, delta_writer_, materializer_, background_loop_),
         scrubber_(*store_, options, peers_),
         shrinker_(*store_, peers_),
         retired_files_(*store_, peers_),
@@ -42,7 +44,7 @@ class StorageNode::Components {
         registration_monitor_(environment, cluster_store, *store_, options),
         volume_service_(environment, *store_, page_cache_, options, materializer_, gossip_, memberships_,
                         retired_files_),
-        peer_service_(*store_, memberships_, page_throttle_) {}
+        peer_service_(*store_, memberships_, page_throttle_, delta_writer_) {}
 
   absl::Status Start(const metadata::NodeView& view) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
@@ -51,7 +53,9 @@ class StorageNode::Components {
     memberships_.Start(view, run_.RegisterRun());
     run_.StartMarker();
     indexer_.Start();
+    StartLoadingDeltas(*store_, options_.delta_load_timeout);
     materializer_.Start();
+    delta_writer_.Start();
     gossip_.Start();
     scrubber_.Start();
     shrinker_.Start();
@@ -132,6 +136,7 @@ class StorageNode::Components {
   ChunkIndexer indexer_;
   PageCache page_cache_;
   Materializer materializer_;
+  DeltaWriter delta_writer_;
   PageTransfer transfer_;
   Gossip gossip_;
   Scrubber scrubber_;

@@ -24,7 +24,8 @@ absl::Status ValidateOptions(const StorageOptions& options) {
       {options.batch_page_count > 0 && options.transfer_page_count > 0 && options.digest_page_count > 0 &&
            options.transfer_requests_per_peer > 0 && options.max_fetch_chunk_count > 0 &&
            options.loaded_fetch_chunk_count > 0 && options.min_pages_per_second > 0 &&
-           options.max_connection_attempts_per_site > 0 && options.max_transfer_count > 0,
+           options.max_connection_attempts_per_site > 0 && options.max_transfer_count > 0 &&
+           options.max_delta_bytes > 0,
        "every count must be positive"},
       {options.wal_fill_bytes_per_second > 0, "wal_fill_bytes_per_second must be positive"},
       {options.loaded_transfer_bytes_per_second > 0, "loaded_transfer_bytes_per_second must be positive"},

@@ -22,9 +22,21 @@ struct StorageOptions {
   // Bounds the redo that is held in memory until it is materialized. Allocated as needed. Materialization starts at
   // about half of this, so more memory means more records for each page write.
   size_t redo_memory_bytes = size_t{1} << 30;
-  // Redo is also materialized once it is this old, or this far back in the WAL. These bound the restart time.
+  // Redo leaves the WAL, for its pages or a delta file, once it is this old or this far back. These bound the replay.
   Duration max_redo_age = 60s;
   uint64_t max_replay_bytes = uint64_t{1} << 30;
+  // Copies are materialized while the node has more delta files than this. With 0 it writes none. Delta files save a
+  // large volume four fifths of its disk writes, and are off until they have passed the fault tests on real processes.
+  // See journal/decisions/delta_files.md.
+  size_t max_delta_file_count = 0;
+  // A delta file ends with the chunk that brings its records to this size in memory.
+  size_t max_delta_bytes = size_t{2} << 20;
+  // Redo goes to a delta file only if its pages are over this many times its size in memory, and if the node would
+  // write over this many pages if all of its copies were alike.
+  uint64_t max_write_amplification = 16;
+  size_t min_deferred_page_count = 2048;
+  // A start waits this long for the delta files. A copy whose files are still being loaded refuses reads.
+  Duration delta_load_timeout = 1s;
   // Acknowledgements are delayed by up to twice this while materialization is behind.
   Duration max_acknowledgement_delay = 300ms;
   // How often the backlog is measured, and background work is scheduled.

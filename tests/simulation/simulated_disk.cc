@@ -434,6 +434,18 @@ void SimulatedDisk::LoseFile(const std::string& name) {
   }
 }
 
+void SimulatedDisk::ReplaceContents(const std::string& name, const FileImage& image) {
+  const auto inode = std::make_shared<Inode>(image);
+  const auto replace_inode = [&](Directory& directory) {
+    if (const auto entry = directory.find(name); entry != directory.end()) entry->second = inode;
+  };
+  replace_inode(directory_);
+  replace_inode(durable_directory_);
+  for (auto& [version, directory] : unsynced_directories_) {
+    replace_inode(directory);
+  }
+}
+
 void SimulatedDisk::CorruptByte(const std::string& name, uint64_t offset) { directory_.at(name)->CorruptByte(offset); }
 
 std::string SimulatedDisk::CorruptRandomBlock() {

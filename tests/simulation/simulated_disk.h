@@ -89,6 +89,8 @@ class SimulatedDisk : public Disk {
   [[nodiscard]] uint64_t GetIoErrorCount() const { return io_error_count_; }
   // Removes a file durably, as an operator or fsck would. Open handles keep working.
   void LoseFile(const std::string& name);
+  // Replaces a file's contents, in the cache and durably. Open handles keep the old ones.
+  void ReplaceContents(const std::string& name, const FileImage& image);
   // Inverts one byte, in the cache and durably.
   void CorruptByte(const std::string& name, uint64_t offset);
   // Corrupts a random byte of a random written block. Returns the file's name, or "" if no block is written.

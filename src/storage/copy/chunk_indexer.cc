@@ -14,7 +14,9 @@ constexpr double kMaxMemoryRatio = 1.125;
 // the arriving redo, so it is not throttled further.
 constexpr size_t kLoadedRangeFactor = 2;
 
-bool HasUnindexedChunks(const SegmentCopy& copy) { return copy.HasPages() && copy.indexed_lsn < copy.chain.GetTail(); }
+bool HasUnindexedChunks(const SegmentCopy& copy) {
+  return copy.HasPages() && copy.HasLoadedDeltas() && copy.indexed_lsn < copy.chain.GetTail();
+}
 
 }  // namespace
 

@@ -6,6 +6,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/deltas/delta_file.h"
 
 namespace hexad::storage {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // Leaves `copy.pages` as it is, because the background loop may be reading it.
 void ReleaseMemory(SegmentCopy& copy) {
   copy.chain = ChunkChain();
+  copy.page_base = {};
   copy.damaged_pages.clear();
   AlignRedoWithChain(copy);
 }
@@ -27,13 +29,17 @@ pb::CopyRecord CreateCopyRecord(SegmentId segment, uint64_t copy_id, bool is_log
   return record;
 }
 
+bool IsCopyFileName(std::string_view name) {
+  return name.starts_with(kPageFilePrefix) || name.starts_with(kDeltaFilePrefix);
+}
+
 void AlignRedoWithChain(SegmentCopy& copy) {
   if (copy.is_log_only) return;
   if (copy.indexed_lsn > copy.chain.GetTail()) ++copy.cut_count;
-  copy.indexed_lsn = std::clamp(copy.indexed_lsn, copy.chain.GetBase(), copy.chain.GetTail());
+  copy.indexed_lsn = std::clamp(copy.indexed_lsn, copy.page_base.lsn, copy.chain.GetTail());
   copy.redo.RemoveRecordsAbove(copy.indexed_lsn);
-  copy.redo.ReleaseRecordsUpTo(copy.chain.GetBase());
-  copy.indexed_bytes = copy.chain.GetRedoBytes(copy.chain.GetBase(), copy.indexed_lsn);
+  copy.redo.ReleaseRecordsUpTo(copy.page_base.lsn);
+  copy.indexed_bytes = copy.GetBacklogBytes(copy.indexed_lsn);
 }
 
 std::vector<CopyPointer> CopySet::ListCopies() const {
@@ -51,7 +57,7 @@ CopyPointer CopySet::FindCopy(SegmentId segment, uint64_t copy_id) const {
 CopyPointer CopySet::InsertCopy(const pb::CopyRecord& record) {
   RemoveCopy(record.segment());
   auto copy = std::make_shared<SegmentCopy>(environment_, options_, record);
-  copy->materialization_time = GetTime();
+  copy->materialization_time = copy->wal_release_time = GetTime();
   return copies_[record.segment()] = std::move(copy);
 }
 
@@ -63,7 +69,9 @@ void CopySet::RemoveCopy(SegmentId segment) {
     // Its files, if it has any, were never loaded.
     AddRemovedCopy(DescribeCopy(copy), GetFirstNeededFile(copy));
   } else {
-    copy.pages.AbandonFiles(removed_copies_.emplace_back(DescribeCopy(copy), GetFirstNeededFile(copy)).files);
+    RemovedCopy& removed = removed_copies_.emplace_back(DescribeCopy(copy), GetFirstNeededFile(copy));
+    copy.pages.AbandonFiles(removed.files);
+    AbandonDeltaFiles(removed.record, removed.files);
   }
   retained_files_.erase(segment);
   ReleaseMemory(copy);
@@ -75,6 +83,7 @@ void CopySet::AddRemovedCopy(const pb::CopyRecord& record, WalFileNumber first_w
   for (const pb::PageFileRecord& file : record.page_files()) {
     removed.files.push_back({GetPageFileName(record.copy_id(), file.number())});
   }
+  AbandonDeltaFiles(record, removed.files);
 }
 
 void CopySet::DeleteRemovedCopies(const std::set<uint64_t>& kept_copy_ids) {
@@ -116,8 +125,10 @@ pb::CopyRecord CopySet::DescribeCopy(const SegmentCopy& copy) const {
     return record;
   }
   pb::CopyRecord record = CreateCopyRecord(copy.segment, copy.id, copy.is_log_only);
-  record.set_base_lsn(copy.manifest_base.lsn.GetValue());
-  record.set_base_record_count(copy.manifest_base.record_count);
+  const ChainPoint page_base = copy.is_log_only ? copy.manifest_base : copy.manifest_page_base;
+  record.set_base_lsn(page_base.lsn.GetValue());
+  record.set_base_record_count(page_base.record_count);
+  for (const DeltaList::Entry& file : copy.deltas.GetFiles()) *record.add_delta_files() = file.record;
   for (pb::PageFileRecord& file : copy.pages.ListFiles()) *record.add_page_files() = std::move(file);
   return record;
 }
@@ -158,6 +169,12 @@ uint64_t CopySet::GetInvalidPageCount() const {
   uint64_t page_count = 0;
   for (const auto& [segment, copy] : copies_) page_count += copy->IsUsable() ? copy->pages.GetInvalidPages().size() : 0;
   return page_count;
+}
+
+uint64_t CopySet::GetDeltaFileBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [segment, copy] : copies_) total_bytes += copy->deltas.GetFileBytes();
+  return total_bytes;
 }
 
 uint64_t CopySet::GetPageFileBytes() const {

@@ -64,6 +64,7 @@ class CopySet {
 
   [[nodiscard]] uint64_t GetIndexedBytes() const;
   [[nodiscard]] uint64_t GetPageFileBytes() const;
+  [[nodiscard]] uint64_t GetDeltaFileBytes() const;
   [[nodiscard]] uint64_t GetInvalidPageCount() const;
   [[nodiscard]] OpenFileCache& GetOpenFiles() { return open_files_; }
   [[nodiscard]] DiskSpaceMonitor& GetDiskSpace() { return disk_space_; }
@@ -95,6 +96,9 @@ class CopySet {
 };
 
 pb::CopyRecord CreateCopyRecord(SegmentId segment, uint64_t copy_id, bool is_log_only);
+
+// True for the name of a page file or a delta file. Both go on with the copy's id.
+bool IsCopyFileName(std::string_view name);
 
 // Restores the invariant of SegmentCopy::indexed_lsn after the chain has lost chunks at either end.
 void AlignRedoWithChain(SegmentCopy& copy);

@@ -36,6 +36,12 @@ void CheckRedundantChunk(CopySet& copies, SegmentCopy& copy, const Chunk& chunk)
                                chunk.previous, chunk.end));
 }
 
+void CheckDeltaRecordCount(CopySet& copies, const pb::VolumeEpoch& volume_epoch, SegmentCopy& copy, ChainPoint begin,
+                           const Delta& delta) {
+  if (!IsCounted(volume_epoch, begin.lsn) || begin.record_count + delta.record_count == delta.end.record_count) return;
+  FailDivergedCopy(copies, copy, fmt::format("its record count at LSN {} differs from a peer's", begin.lsn));
+}
+
 void CheckChain(CopySet& copies, SegmentCopy& copy) {
   if (copy.chain.IsContradicted()) FailDivergedCopy(copies, copy, "its chunk ends differ from those of its peers");
 }

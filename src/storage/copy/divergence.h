@@ -6,6 +6,7 @@
 
 #include "protocol/chunk.h"
 #include "storage/copy/copy_set.h"
+#include "storage/deltas/delta_format.h"
 
 namespace hexad::storage {
 
@@ -16,6 +17,10 @@ void CheckPageFile(CopySet& copies, const pb::VolumeEpoch& volume_epoch, Segment
 
 // `chunk` is not void, and the copy does not need it. The copy has diverged if the chunk spans its tail.
 void CheckRedundantChunk(CopySet& copies, SegmentCopy& copy, const Chunk& chunk);
+
+// The copy has diverged if `delta`, from a peer, does not continue its record count at `begin`.
+void CheckDeltaRecordCount(CopySet& copies, const pb::VolumeEpoch& volume_epoch, SegmentCopy& copy, ChainPoint begin,
+                           const Delta& delta);
 
 // Call after the chain has gained a chunk or a base.
 void CheckChain(CopySet& copies, SegmentCopy& copy);

@@ -36,7 +36,7 @@ pb::VolumeProgress EpochState::GetProgress() const {
 }
 
 Lsn EpochState::GetMaterializableLsn(const SegmentCopy& copy) const {
-  return std::max(copy.chain.GetBase(), copy.chain.FindChunkEnd(std::min(copy.chain.GetScl(), min_read_point_)));
+  return copy.FindPoint(std::min(copy.chain.GetScl(), min_read_point_)).lsn;
 }
 
 void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <set>
 
@@ -10,6 +11,7 @@
 #include "runtime/probe.h"
 #include "storage/copy/divergence.h"
 #include "storage/copy/manifest.h"
+#include "storage/deltas/delta_file.h"
 
 namespace hexad::storage {
 namespace {
@@ -30,8 +32,7 @@ bool ShouldTrimForSpace(const SegmentCopy& copy, const DiskSpaceMonitor& space, 
       (copy.transfer ||
        GetTime() < *copy.transfer_completion_time + kRepeatedTransferPeriodCount * options.gossip_period);
   // Once attached, they would hold the WAL files of all redo fetched after them, so no step could free any of that.
-  const bool has_small_backlog =
-      copy.chain.GetRedoBytes(copy.chain.GetBase(), copy.chain.GetTail()) <= space.GetReclaimingWalBytes();
+  const bool has_small_backlog = copy.GetBacklogBytes() <= space.GetReclaimingWalBytes();
   return is_repeating_transfer && has_small_backlog ? space.GetLevel() == pb::SPACE_EXHAUSTED
                                                     : space.GetLevel() != pb::SPACE_SUFFICIENT;
 }
@@ -72,11 +73,12 @@ absl::Status ManifestStore::RemoveUnusedPageFiles() {
   for (const auto* copies : {&manifest_.copies(), &manifest_.removed_copies()}) {
     for (const pb::CopyRecord& copy : *copies) {
       for (const auto& file : copy.page_files()) used_names.insert(GetPageFileName(copy.copy_id(), file.number()));
+      for (const auto& file : copy.delta_files()) used_names.insert(GetDeltaFileName(copy.copy_id(), file.number()));
     }
   }
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
   for (const std::string& name : names) {
-    if (!name.starts_with(kPageFilePrefix) || used_names.contains(name)) continue;
+    if (!IsCopyFileName(name) || used_names.contains(name)) continue;
     RecordProbe("storage.unused_page_file");
     HEXAD_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] { return environment_.GetDisk().RemoveFile(name); }));
   }
@@ -119,19 +121,58 @@ void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> fil
     page_write_count_ += file.entries.size();
     Yield();
   }
+  copy.manifest_page_base = std::max(copy.manifest_page_base, base);
   copy.manifest_base = std::max(copy.manifest_base, base);
-  // A cut may have arrived while the files were written.
-  CheckStoredPages(copies_, epochs_.GetVolumeEpoch(), copy);
+  // The record of a copy that has failed or been removed keeps the files that it had then.
+  if (copy.IsUsable()) copy.deltas.RemoveFilesUpTo(base.lsn, copies_.GetObsoleteFiles());
+  SaveBases(std::array{&copy});
+}
+
+void ManifestStore::CommitDeltas(std::span<const CopyDeltas> deltas) {
+  if (std::ranges::all_of(deltas, [](const CopyDeltas& entry) { return entry.files.empty(); })) return;
+  ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
+  std::vector<SegmentCopy*> changed_copies;
+  for (const auto& [copy, files] : deltas) {
+    for (const pb::DeltaFileRecord& file : files) {
+      const ChainPoint end = DeltaList::Entry{file}.GetEnd();
+      if (!copy->IsUsable() || end.lsn <= copy->manifest_page_base.lsn) {
+        copies_.GetObsoleteFiles().push_back({GetDeltaFileName(copy->id, file.number())});
+        continue;
+      }
+      HEXAD_CHECK(file.begin_lsn() <= copy->manifest_base.lsn.GetValue(), "a delta file would leave a gap");
+      copy->deltas.InstallFile(file, copies_.GetObsoleteFiles());
+      copy->manifest_base = std::max(copy->manifest_base, end);
+    }
+    if (!files.empty()) changed_copies.push_back(copy.get());
+  }
+  SaveBases(changed_copies);
+}
+
+void ManifestStore::SaveBases(std::span<SegmentCopy* const> copies) {
+  // Another commit may raise these further while this one is suspended.
+  std::vector<std::pair<ChainPoint, ChainPoint>> saved_bases;
+  for (SegmentCopy* copy : copies) {
+    // A cut may have arrived while the files were written.
+    CheckStoredPages(copies_, epochs_.GetVolumeEpoch(), *copy);
+    saved_bases.emplace_back(copy->manifest_page_base, copy->manifest_base);
+  }
   SaveManifest();
-  if (copy.manifest_base.lsn > copy.chain.GetScl()) {
+  if (std::ranges::any_of(copies, [](SegmentCopy* copy) { return copy->manifest_base.lsn > copy->chain.GetScl(); })) {
     // The WAL position must advance with every SCL, or a rollback to the previous manifest would pass unnoticed (I6).
     epochs_.LogReadPoints();
     wal_.WaitUntilDurable(wal_.GetAppendPosition());
   }
-  if (!copy.IsUsable()) return;
-  copy.chain.AdvanceBase(copy.manifest_base);
-  AlignRedoWithChain(copy);
-  CheckChain(copies_, copy);
+  for (size_t index = 0; index < copies.size(); ++index) {
+    SegmentCopy& copy = *copies[index];
+    if (!copy.IsUsable()) continue;
+    const auto [page_base, base] = saved_bases[index];
+    if (base.lsn > copy.chain.GetBase()) copy.wal_release_time = GetTime();
+    copy.chain.AdvanceBase(base);
+    copy.page_base = std::max(copy.page_base, page_base);
+    copy.initialized_lsn = std::max(copy.initialized_lsn, page_base.lsn);
+    AlignRedoWithChain(copy);
+    CheckChain(copies_, copy);
+  }
   copies_.AdvanceScls(wal_.GetDurablePosition());
   chunk_log_.GetNewChunkEvent().Notify();
   indexer_.GetUnindexedChunkEvent().Notify();

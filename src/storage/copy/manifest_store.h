@@ -7,7 +7,13 @@
 
 namespace hexad::storage {
 
-// Loads and saves the manifest, through which page files and bases take effect and the WAL is released. It belongs to
+struct CopyDeltas {
+  CopyPointer copy;
+  // Synced, and in LSN order.
+  std::vector<pb::DeltaFileRecord> files;
+};
+
+// Loads and saves the manifest, through which files and bases take effect and the WAL is released. It belongs to
 // the main loop.
 class ManifestStore {
  public:
@@ -18,7 +24,7 @@ class ManifestStore {
   [[nodiscard]] const pb::Manifest& GetManifest() const { return manifest_; }
   // Inserts the manifest's copies with their page files. Suspends.
   void LoadCopies();
-  // Removes the page files that the manifest does not list. Suspends.
+  // Removes the page files and delta files that the manifest does not list. Suspends.
   absl::Status RemoveUnusedPageFiles();
   // For the next manifest. Returns false, and does nothing, unless `position` is newer.
   bool AdvanceMetadataPosition(const pb::MetadataPosition& position);
@@ -43,8 +49,10 @@ class ManifestStore {
   // Returns false if the disk belongs to another volume. The first call suspends.
   [[nodiscard]] bool BindToVolume(uint64_t volume_id);
 
-  // Durably adds `files` to the copy, and raises its base to `base`. The caller holds a PageWriteLock. Suspends.
-  void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base);
+  // Durably adds `files` to the copy, and raises its page base to `base`. The caller holds a PageWriteLock. Suspends.
+  void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base = {});
+  // Durably adds the files, each of which extends its copy's deltas or replaces one. Suspends.
+  void CommitDeltas(std::span<const CopyDeltas> deltas);
   // Raises a log-only copy's base within its chain. The next manifest frees the WAL.
   void DiscardChunks(SegmentCopy& copy, ChainPoint base);
   // Saves the manifest, if that frees any file. Suspends.
@@ -59,6 +67,8 @@ class ManifestStore {
   [[nodiscard]] uint64_t GetPageWriteCount() const { return page_write_count_; }
 
  private:
+  // Saves the manifest, and then raises the page bases and the chains' bases of `copies` to what it records.
+  void SaveBases(std::span<SegmentCopy* const> copies);
   void LoadCopy(const pb::CopyRecord& record);
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
   [[nodiscard]] WalPosition GetFirstNeededPosition() const;

@@ -17,6 +17,7 @@ struct RedoSnapshot::Header {
   RedoAddress previous_distance = 0;
   uint32_t operation_bytes = 0;
   uint16_t page_version = 0;
+  bool ends_transaction = false;
 };
 
 namespace {
@@ -54,6 +55,7 @@ RedoRecord RedoSnapshot::GetRecord(RedoAddress address) const {
   return {.lsn = header.lsn,
           .page = {.index = header.page},
           .page_version = header.page_version,
+          .ends_transaction = header.ends_transaction,
           .operations = {GetPointer(address) + kHeaderBytes, header.operation_bytes}};
 }
 
@@ -71,6 +73,14 @@ void RedoSnapshot::PrefetchRecord(RedoAddress address) const {
   const char* record = GetPointer(address);
   PrefetchLine(record);
   PrefetchLine(record + kHeaderBytes + kCacheLineBytes / 2);
+}
+
+void RedoSnapshot::VisitRecords(RedoAddress begin, RedoAddress end,
+                                absl::FunctionRef<void(RedoAddress, const RedoRecord&)> visit) const {
+  for (RedoAddress address = begin; address < end; address = GetNextRecord(address, end)) {
+    PrefetchLine(GetPointer(address) + kScanAheadBytes);
+    visit(address, GetRecord(address));
+  }
 }
 
 // Reads the records twice, which costs less than the first touch of a list of their pages.
@@ -130,8 +140,13 @@ void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& p
     const RedoAddress unit_count = CountUnits(record.operations.size());
     if (end_ + unit_count + CountUnits(0) > GetBlockAddress(snapshot_.blocks_->size())) AddBlock(pool);
     const RedoAddress previous = std::exchange(last_records_[record.page.index], end_);
-    const RedoSnapshot::Header header{record.lsn, record.page.index, previous == 0 ? 0 : end_ - previous,
-                                      static_cast<uint32_t>(record.operations.size()), record.page_version};
+    const RedoSnapshot::Header header{record.lsn,
+                                      record.page.index,
+                                      previous == 0 ? 0 : end_ - previous,
+                                      static_cast<uint32_t>(record.operations.size()),
+                                      record.page_version,
+                                      record.ends_transaction};
+    changed_page_count_ += previous < begin_ ? 1 : 0;
     char* target = snapshot_.GetPointer(end_);
     PrefetchLine(target + kScanAheadBytes);
     std::memcpy(target, &header, sizeof header);
@@ -167,6 +182,7 @@ void RedoIndex::RemoveRecordsAbove(Lsn lsn) {
   for (RedoAddress address = new_end; address < end_; address = snapshot_.GetNextRecord(address, end_)) {
     const RedoAddress previous = snapshot_.GetPreviousRecord(address);
     if (previous < new_end) last_records_[snapshot_.GetHeader(address).page] = previous;
+    changed_page_count_ -= previous < begin_ ? 1 : 0;
   }
   end_ = new_end;
   const auto first_block = snapshot_.blocks_->begin();
@@ -179,10 +195,13 @@ void RedoIndex::ReleaseRecordsUpTo(Lsn lsn) {
     *this = RedoIndex();
     return;
   }
+  if (first_kept == begin_) return;
   const size_t block_count = GetBlockIndex(first_kept);
-  if (block_count == 0) return;
   const RedoAddress shift = block_count * kBlockUnits;
+  changed_page_count_ =
+      std::ranges::count_if(last_records_, [&](RedoAddress address) { return address >= first_kept; });
   for (RedoAddress& address : last_records_) address -= std::min(address, shift);
+  begin_ = first_kept - shift;
   end_ -= shift;
   snapshot_.blocks_ =
       std::make_shared<RedoSnapshot::Blocks>(snapshot_.blocks_->begin() + block_count, snapshot_.blocks_->end());

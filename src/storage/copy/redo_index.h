@@ -32,6 +32,9 @@ class RedoSnapshot {
   // The previous record of the same page, or 0.
   [[nodiscard]] RedoAddress GetPreviousRecord(RedoAddress address) const;
   void PrefetchRecord(RedoAddress address) const;
+  // Visits the records from `begin` on that precede `end`, in LSN order. `visit` may suspend.
+  void VisitRecords(RedoAddress begin, RedoAddress end,
+                    absl::FunctionRef<void(RedoAddress, const RedoRecord&)> visit) const;
   // Sorts the records above `after` that precede `end`, in linear time. Omits those that a later initialization of
   // their page supersedes. Calls `pause`, which may suspend, after every few MiB.
   [[nodiscard]] PageRecords GroupByPage(Lsn after, RedoAddress end, absl::FunctionRef<void()> pause = [] {}) const;
@@ -73,12 +76,17 @@ class RedoIndex {
   [[nodiscard]] RedoAddress FindEnd(Lsn lsn) const;
   // Above the index of every page that has a record.
   [[nodiscard]] PageIndex GetPageLimit() const { return last_records_.size(); }
+  // The pages that have a record above the last LSN given to ReleaseRecordsUpTo.
+  [[nodiscard]] size_t GetChangedPageCount() const { return changed_page_count_; }
 
  private:
   void AddBlock(RedoBlockPool& pool);
 
   RedoSnapshot snapshot_;
+  // The first record that has not been released, and the address after the last.
+  RedoAddress begin_ = 1;
   RedoAddress end_ = 1;
+  size_t changed_page_count_ = 0;
   // By page index.
   std::vector<RedoAddress> last_records_;
 };

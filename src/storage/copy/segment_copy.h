@@ -15,6 +15,7 @@
 #include "storage/copy/copy_state.h"
 #include "storage/copy/gossip_schedule.h"
 #include "storage/copy/redo_index.h"
+#include "storage/deltas/delta_list.h"
 #include "storage/pages/page_store.h"
 
 namespace hexad::storage {
@@ -25,7 +26,12 @@ inline ChainPoint GetRecordedBase(const pb::CopyRecord& record) {
                                         : ChainPoint::FromUncountedLsn(base);
 }
 
-// The stripes of pages that a copy must still fetch before its base can rise to `new_base`.
+inline ChainPoint GetRecordedDeltaEnd(const pb::CopyRecord& record) {
+  return record.delta_files().empty() ? GetRecordedBase(record)
+                                      : DeltaList::Entry{*record.delta_files().rbegin()}.GetEnd();
+}
+
+// The stripes of pages that a copy must still fetch before its page base can rise to `new_base`.
 struct TransferPlan {
   ChainPoint new_base;
   // The first page of each.
@@ -36,17 +42,23 @@ struct TransferPlan {
 // This node's copy of one segment. It belongs to the main loop. A fiber that suspends holds it by CopyPointer, and
 // checks IsUsable afterwards.
 //
-// Every stored page includes the records up to the chain's base. It may also include later ones, after a transfer or
-// a repair, but none above the minimum read point (I5). A new copy is simply one whose base and SCL are Lsn().
+//   page base <= delta end = the chain's base <= SCL
+//
+// Every stored page includes the records up to the page base. It may also include later ones, but none above the
+// minimum read point (I5). The delta files hold the records from there to the delta end, which is at most VDL, and the
+// WAL holds the rest. A new copy is simply one whose three points are Lsn().
 struct SegmentCopy {
   SegmentCopy(Environment& environment, const StorageOptions& options, const pb::CopyRecord& record)
       : segment(record.segment()),
         id(record.copy_id()),
         is_log_only(record.log_only()),
-        chain(GetRecordedBase(record)),
-        indexed_lsn(chain.GetBase()),
+        chain(GetRecordedDeltaEnd(record)),
+        indexed_lsn(GetRecordedBase(record).lsn),
         pages(environment, options, segment, id),
-        manifest_base(GetRecordedBase(record)),
+        deltas(record),
+        page_base(GetRecordedBase(record)),
+        manifest_page_base(page_base),
+        manifest_base(GetRecordedDeltaEnd(record)),
         is_diverged(record.is_diverged()) {
     if (record.is_failed()) state.MarkFailed();
   }
@@ -57,6 +69,25 @@ struct SegmentCopy {
   [[nodiscard]] bool CanWritePages() const { return HasPages() && !IsWritingPages() && damaged_pages.empty(); }
   // A full learner that is still filling, and that no controller has recently called urgent.
   [[nodiscard]] bool IsOptional() const { return !is_log_only && state.IsFilling() && GetTime() >= urgency_deadline; }
+
+  // Until it has, the copy cannot build pages.
+  [[nodiscard]] bool HasLoadedDeltas() const { return is_log_only || indexed_lsn >= chain.GetBase(); }
+
+  [[nodiscard]] ChainPoint GetPageBase() const { return is_log_only ? chain.FindPoint(chain.GetBase()) : page_base; }
+  // The last point at or below `lsn` that could become the page base: the end of a chunk in the WAL or of a delta file.
+  // The page base if there is none.
+  [[nodiscard]] ChainPoint FindPoint(Lsn lsn) const {
+    if (lsn >= chain.GetBase()) return chain.FindPoint(lsn);
+    const DeltaList::Entry* file = deltas.FindFileUpTo(lsn);
+    return file == nullptr ? GetPageBase() : file->GetEnd();
+  }
+  // The memory that the records between two such points take, or would take. It counts all of the first delta file.
+  [[nodiscard]] uint64_t GetRedoBytes(Lsn after, Lsn last) const {
+    return deltas.GetRedoBytes(after, std::min(last, chain.GetBase())) +
+           chain.GetRedoBytes(std::max(after, chain.GetBase()), last);
+  }
+  // The same from the page base on.
+  [[nodiscard]] uint64_t GetBacklogBytes(Lsn last = Lsn::GetMax()) const { return GetRedoBytes(page_base.lsn, last); }
 
   void GetStatus(pb::CopyStatus& status) const {
     status.set_segment(segment);
@@ -82,8 +113,8 @@ struct SegmentCopy {
   CopyState state;
 
   ChunkChain chain;
-  // Holds the records from the base to `indexed_lsn`, in `indexed_bytes`. Later chunks are only in the WAL: they
-  // arrived beyond a hole, or while memory was full.
+  // Holds the records from the page base to `indexed_lsn`, in `indexed_bytes`. Later chunks are only in the WAL: they
+  // arrived beyond a hole, while memory was full, or while the delta files were being loaded.
   RedoIndex redo;
   Lsn indexed_lsn;
   uint64_t indexed_bytes = 0;
@@ -91,14 +122,25 @@ struct SegmentCopy {
   uint32_t cut_count = 0;
 
   PageStore pages;
-  // What the next manifest records. The chain's base follows once that is durable.
+  // As the next manifest lists them.
+  DeltaList deltas;
+  // Set by the one flush, transfer or repair that may add delta files.
+  bool is_writing_deltas = false;
+  // Of a full copy.
+  ChainPoint page_base;
+  // What the next manifest records. The page base and the chain's base follow once that is durable.
+  ChainPoint manifest_page_base;
   ChainPoint manifest_base;
+  // The pages that the records up to here initialize, or give long chains, have been stored.
+  Lsn initialized_lsn = page_base.lsn;
   // Permanent, and implies that the copy has failed (storage/copy/divergence.h).
   bool is_diverged;
   // Awaiting repair from a peer.
   std::set<PageIndex> damaged_pages;
   // The last time at which the copy had nothing to materialize, or materialized it.
   TimePoint materialization_time;
+  // The last time at which the copy had nothing to move out of the WAL, or moved it.
+  TimePoint wal_release_time;
 
   GossipSchedule gossip;
   // See NodeStatusRequest.urgent_segments.
@@ -120,8 +162,8 @@ struct SegmentCopy {
 
 using CopyPointer = std::shared_ptr<SegmentCopy>;
 
-// Held by the one materialization, cleaning, transfer or repair that may change a copy's `pages` and base. It must be
-// free.
+// Held by the one materialization, cleaning, transfer or repair that may change a copy's `pages` and page base. It must
+// be free.
 class PageWriteLock {
  public:
   explicit PageWriteLock(SegmentCopy& copy) : copy_(copy) {

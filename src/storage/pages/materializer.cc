@@ -1,14 +1,13 @@
 #include "storage/pages/materializer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "storage/deltas/delta_policy.h"
 #include "storage/held_space.h"
-#include "storage/pages/page_builder.h"
 #include "storage/pages/page_image.h"
+#include "storage/pages/redo_application.h"
 
 namespace hexad::storage {
 namespace {
@@ -64,46 +63,6 @@ constexpr uint64_t kStepSpaceDivisor = 2;
 
 // Enough to overlap reading, computing and writing.
 constexpr size_t kBatchConcurrency = 3;
-constexpr size_t kPrefetchDistance = 8;
-
-// A page that has changed by no more than this reuses its previous compression, except once in a period of versions.
-constexpr size_t kMaxSimilarRecordCount = 4;
-constexpr size_t kMaxSimilarOperationBytes = 512;
-constexpr uint16_t kCompressionPeriod = 16;
-
-// Replaces `image` with the result of applying the records of grouped.pages[index], or clears it if it already
-// includes them. Returns false if it is damaged.
-bool ApplyRecords(SegmentId segment, const RedoSnapshot& redo, const PageRecords& grouped, size_t index,
-                  std::string& image) {
-  Page page;
-  if (!DecodePageImage(image, page)) return false;
-  const Lsn stored_lsn = page.lsn;
-  const uint16_t stored_version = page.version;
-  size_t operation_bytes = 0;
-  for (size_t offset = grouped.offsets[index]; offset < grouped.offsets[index + 1]; ++offset) {
-    if (offset + kPrefetchDistance < grouped.records.size()) {
-      redo.PrefetchRecord(grouped.records[offset + kPrefetchDistance]);
-    }
-    const RedoRecord record = redo.GetRecord(grouped.records[offset]);
-    operation_bytes += record.operations.size();
-    if (const absl::Status status = ApplyIfNewer(record, page); !status.ok()) {
-      spdlog::error("a page is invalid until it is initialized again: {}", GetMessage(status));
-    }
-  }
-  // The version restarts when the page is initialized.
-  const size_t record_count = grouped.offsets[index + 1] - grouped.offsets[index];
-  const bool is_similar = !image.empty() && page.version == stored_version + record_count &&
-                          record_count <= kMaxSimilarRecordCount && operation_bytes <= kMaxSimilarOperationBytes &&
-                          page.version / kCompressionPeriod == stored_version / kCompressionPeriod;
-  if (page.lsn == stored_lsn) {
-    image.clear();
-  } else if (is_similar) {
-    UpdatePageImage({segment, grouped.pages[index]}, page, image);
-  } else {
-    EncodePageImage({segment, grouped.pages[index]}, page, image);
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -138,15 +97,14 @@ void Materializer::MeasureBacklog() {
   backlog_ = {};
   for (const auto& [segment, copy] : store_.GetCopies()) {
     if (!copy->HasPages()) continue;
-    const ChunkChain& chain = copy->chain;
     const Lsn materializable_lsn = store_.GetEpochs().GetMaterializableLsn(*copy);
-    if (materializable_lsn == chain.GetBase()) copy->materialization_time = GetTime();
-    backlog_.total_bytes += chain.GetRedoBytes(chain.GetBase(), chain.GetTail());
+    if (materializable_lsn == copy->page_base.lsn) copy->materialization_time = GetTime();
+    backlog_.total_bytes += copy->GetBacklogBytes();
     backlog_.held_bytes +=
-        chain.GetRedoBytes(materializable_lsn, std::min(chain.GetScl(), store_.GetEpochs().GetDurableLsn()));
+        copy->GetRedoBytes(materializable_lsn, std::min(copy->chain.GetScl(), store_.GetEpochs().GetDurableLsn()));
     // A copy that waits for its peers must not make the node discard the chunks of the others.
     if (copy->damaged_pages.empty() && !copy->transfer) {
-      backlog_.materializable_bytes += chain.GetRedoBytes(chain.GetBase(), materializable_lsn);
+      backlog_.materializable_bytes += copy->GetBacklogBytes(materializable_lsn);
     }
   }
   if (!was_overloaded) admitted_redo_limit_ = store_.GetChunkLog().GetReceivedRedoBytes();
@@ -217,6 +175,7 @@ bool Materializer::IsBacklogAtDiskLimit() const {
 
 void Materializer::RunJobs() {
   while (true) {
+    StoreUrgentPages();
     MeasureBacklog();
     const CopyPointer selected = SelectCopyToMaterialize();
     const size_t materialized_count = selected == nullptr ? 0 : MaterializeCopy(*selected);
@@ -234,7 +193,7 @@ void Materializer::RunJobs() {
 }
 
 Lsn Materializer::GetTargetLsn(const SegmentCopy& copy) const {
-  return std::min(copy.indexed_lsn, store_.GetEpochs().GetMaterializableLsn(copy));
+  return std::min(copy.FindPoint(copy.indexed_lsn).lsn, store_.GetEpochs().GetMaterializableLsn(copy));
 }
 
 bool Materializer::ShouldMaterializeInSteps() const {
@@ -245,19 +204,21 @@ Lsn Materializer::SelectJobTarget(const SegmentCopy& copy) const {
   const Lsn target = GetTargetLsn(copy);
   if (!ShouldMaterializeInSteps()) return target;
   // The copies share the WAL files, so a file may be freed only after each has had its share of the step.
-  const double share = static_cast<double>(copy.chain.GetRedoBytes(copy.chain.GetBase(), target)) /
+  const double share = static_cast<double>(copy.GetBacklogBytes(target)) /
                        static_cast<double>(std::max<uint64_t>(backlog_.materializable_bytes, 1));
   const uint64_t step_bytes =
       std::max<int64_t>(store_.GetDiskSpace().GetUsableBytes(SpaceUse::kPageWrite), 0) / kStepSpaceDivisor;
-  return std::min(target, copy.chain.FindPrefixEnd(static_cast<uint64_t>(share * static_cast<double>(step_bytes))));
+  const auto copy_step_bytes = static_cast<uint64_t>(share * static_cast<double>(step_bytes));
+  return std::min(target, copy.deltas.GetFiles().empty() ? copy.chain.FindPrefixEnd(copy_step_bytes)
+                                                         : copy.deltas.FindPrefixEnd(Lsn(), copy_step_bytes));
 }
 
 CopyPointer Materializer::SelectCopyWithOldestRedo() const {
   CopyPointer selected;
   WalPosition selected_position = UINT64_MAX;
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    const Lsn base = copy->chain.GetBase();
-    const WalPosition position = copy->chain.GetOldestPosition(base);
+    const Lsn base = copy->page_base.lsn;
+    const WalPosition position = copy->deltas.GetFiles().empty() ? copy->chain.GetOldestPosition(base) : 0;
     if (copy->CanWritePages() && GetTargetLsn(*copy) > base && position < selected_position) {
       selected = copy;
       selected_position = position;
@@ -275,9 +236,11 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
   const bool needs_memory =
       GetPressure() > threshold_ratio * (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
-  const WalFileNumber first_replay_file =
-      std::max(store_.GetWal().GetFirstIntactFile(),
-               store_.GetWal().FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes)));
+  const Wal& wal = store_.GetWal();
+  const WalFileNumber first_replay_file = std::max(
+      wal.GetFirstIntactFile(), wal.FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes)));
+  const WalFileNumber first_overdue_file = wal.FindFileWithin(kOverdueFactor * options_.max_replay_bytes);
+  const DeltaPolicy policy(store_);
   CopyPointer selected;
   uint64_t selected_bytes = 0;
   for (const auto& [segment, copy] : store_.GetCopies()) {
@@ -285,13 +248,18 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
     const ChunkChain& chain = copy->chain;
     const Lsn target = GetTargetLsn(*copy);
     const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
-    if (oldest_file < first_replay_file && chain.GetOldestFile(target) > oldest_file) return copy;
-    const bool is_old = GetTime() - copy->materialization_time > threshold_ratio * max_age;
-    const uint64_t bytes = chain.GetRedoBytes(chain.GetBase(), target);
+    const bool prefers_deltas = policy.PrefersDeltas(*copy);
+    if (oldest_file < (prefers_deltas ? first_overdue_file : first_replay_file) && target > chain.GetBase() &&
+        chain.GetOldestFile(target) > oldest_file) {
+      return copy;
+    }
+    const bool is_old = !prefers_deltas && GetTime() - copy->materialization_time > threshold_ratio * max_age;
+    const bool has_excess_files = policy.HasTooManyFiles() && copy->deltas.FindFileUpTo(target) != nullptr;
+    const uint64_t bytes = copy->GetBacklogBytes(target);
     const bool has_paused_transfer =
         copy->unfinished_transfer && chain.GetTail() < copy->unfinished_transfer->new_base.lsn;
     const bool needs_space = IsBacklogAtDiskLimit() || (space.IsReclaiming() && has_paused_transfer);
-    if ((needs_memory || is_old || needs_space) && bytes > selected_bytes) {
+    if ((needs_memory || is_old || has_excess_files || needs_space) && bytes > selected_bytes) {
       selected = copy;
       selected_bytes = bytes;
     }
@@ -301,19 +269,27 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
 
 size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
-  const Lsn base = copy.chain.GetBase();
-  const Lsn target = SelectJobTarget(copy);
+  const Lsn base = copy.page_base.lsn;
+  const ChainPoint new_base = copy.FindPoint(SelectJobTarget(copy));
+  const Lsn target = new_base.lsn;
+  const bool has_deltas = !copy.deltas.GetFiles().empty();
+  if (has_deltas) RecordProbe("storage.deltas_materialized");
   if (target < GetTargetLsn(copy)) RecordProbe("storage.prefix_materialized");
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress end = copy.redo.FindEnd(target);
-  const auto redo_bytes = static_cast<double>(copy.chain.GetRedoBytes(base, target));
+  const auto redo_bytes = static_cast<double>(copy.GetBacklogBytes(target));
   const std::chrono::duration<double> age = GetTime() - copy.materialization_time;
   lateness_ = std::clamp(age / std::max<Duration>(options_.max_redo_age, 1ms), 1., kMaxLateness);
   copy.materialization_time = GetTime();
   cache_.AdvancePages(copy, target);
 
   PageRecords grouped;
-  RunOnLoop(background_loop_, [&] { grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); }); });
+  bool rewrites_copy = false;
+  const bool may_rewrite_copy = has_deltas && !store_.GetDiskSpace().IsReclaiming();
+  RunOnLoop(background_loop_, [&] {
+    grouped = redo.GroupByPage(base, end, [&] { Sleep(sort_pause_); });
+    rewrites_copy = may_rewrite_copy && AddUnchangedPages(copy.pages, grouped);
+  });
   redo_bytes_per_page_ = redo_bytes / static_cast<double>(grouped.pages.size());
   UpdatePace();
 
@@ -321,9 +297,10 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
   while (true) {
     const auto pages = std::span(grouped.pages).subspan(done_count);
     const RewriteResult result =
-        RewritePages(copy, pages, target, SpaceUse::kPageWrite, [&](size_t first_index, StoredImages& batch) {
+        RewritePages(copy, pages, new_base, SpaceUse::kPageWrite, [&](size_t first_index, StoredImages& batch) {
           for (size_t index = 0; index < batch.images.size(); ++index) {
-            if (!ApplyRecords(copy.segment, redo, grouped, done_count + first_index + index, batch.images[index])) {
+            if (!ApplyRecords(copy.segment, redo, grouped, done_count + first_index + index, rewrites_copy,
+                              batch.images[index])) {
               batch.damaged_pages.push_back(pages[first_index + index]);
             }
           }
@@ -339,8 +316,52 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
       return done_count;
     }
     CleanDuringJob(copy);
+    StoreUrgentPages();
     if (!copy.IsUsable()) return done_count;
   }
+}
+
+void Materializer::StoreUrgentPages() {
+  if (options_.max_delta_file_count == 0) return;
+  const DeltaPolicy policy(store_);
+  std::vector<CopyPointer> copies;
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    if (GetTime() - copy->materialization_time > options_.max_redo_age && copy->CanWritePages() &&
+        policy.PrefersDeltas(*copy)) {
+      copies.push_back(copy);
+    }
+  }
+  for (const CopyPointer& copy : copies) {
+    if (copy->CanWritePages() && copy->HasLoadedDeltas()) StoreUrgentPages(*copy);
+  }
+}
+
+void Materializer::StoreUrgentPages(SegmentCopy& copy) {
+  const PageWriteLock lock(copy);
+  copy.materialization_time = GetTime();
+  const Lsn target = GetTargetLsn(copy);
+  if (target <= copy.initialized_lsn) return;
+  const RedoSnapshot redo = copy.redo.GetSnapshot();
+  const RedoAddress begin = copy.redo.FindEnd(copy.initialized_lsn);
+  const RedoAddress end = copy.redo.FindEnd(target);
+  UrgentPages urgent;
+  RunOnLoop(background_loop_, [&] { urgent = FindUrgentPages(redo, begin, end); });
+  for (size_t done_count = 0; done_count < urgent.pages.size();) {
+    RecordProbe("storage.urgent_pages_stored");
+    const auto pages = std::span(urgent.pages).subspan(done_count);
+    const RewriteResult result =
+        RewritePages(copy, pages, {}, SpaceUse::kPageWrite, [&](size_t first_index, StoredImages& batch) {
+          for (size_t index = 0; index < batch.images.size(); ++index) {
+            if (!ApplyUrgentRecords(copy.segment, redo, urgent, done_count + first_index + index,
+                                    batch.images[index])) {
+              batch.damaged_pages.push_back(pages[first_index + index]);
+            }
+          }
+        });
+    if (result.page_count == 0 || !result.has_space || !copy.IsUsable()) return;
+    done_count += result.page_count;
+  }
+  copy.initialized_lsn = target;
 }
 
 void Materializer::CleanDuringJob(const SegmentCopy& copy) {
@@ -379,14 +400,14 @@ size_t Materializer::RunCleaningStep(const SegmentCopy* locked_copy) {
   });
   // Copying only a part of a file would take space and free none.
   if (!space.HasSpace(SpaceUse::kCleaning, image_bytes)) return 0;
-  const size_t page_count =
-      RewritePages(copy, pages, copy.chain.GetBase(), SpaceUse::kCleaning, [](size_t, StoredImages&) {}).page_count;
+  const size_t page_count = RewritePages(copy, pages, {}, SpaceUse::kCleaning, [](size_t, StoredImages&) {}).page_count;
   counters_.cleaned_page_count += page_count;
   return page_count;
 }
 
-Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base,
-                                                       SpaceUse space_use, const TransformImages& transform) {
+Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages,
+                                                       ChainPoint base, SpaceUse space_use,
+                                                       const TransformImages& transform) {
   // The batches in progress should still fit in the last file.
   const uint64_t max_bytes =
       (store_.GetDiskSpace().IsReclaiming() ? kReclaimingFilesPerCommit : kFilesPerCommit) *
@@ -433,7 +454,7 @@ Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::s
   if (!files.ok() || (!has_space && files->empty())) return {};
   if (!has_space) RecordProbe("storage.pages_written_in_part");
   const bool is_complete = has_space && started_count == pages.size();
-  store_.GetManifests().CommitPages(copy, *files, is_complete ? copy.chain.FindPoint(base) : copy.manifest_base);
+  store_.GetManifests().CommitPages(copy, *files, is_complete ? base : ChainPoint());
   return {started_count, has_space};
 }
 

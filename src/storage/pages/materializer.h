@@ -11,7 +11,7 @@
 
 namespace hexad::storage {
 
-// Redo above the copies' bases, measured as the memory that it takes or would take.
+// Redo above the copies' page bases, measured as the memory that it takes or would take.
 struct Backlog {
   uint64_t total_bytes = 0;
   // Can be materialized now. Only this part slows the writer down, because only this part drains by itself.
@@ -79,6 +79,9 @@ class Materializer {
   size_t RunCleaningStep(const SegmentCopy* locked_copy = nullptr);
   // Cleans until the node has few enough dead images, or materialization cannot wait any longer.
   size_t CleanAfterJob(size_t materialized_page_count);
+  // For each copy that keeps its redo in delta files, once in `max_redo_age`: stores the pages of FindUrgentPages.
+  void StoreUrgentPages();
+  void StoreUrgentPages(SegmentCopy& copy);
   // Between two commits of a materialization of `copy`, frees its dead images before they exhaust the node.
   void CleanDuringJob(const SegmentCopy& copy);
 
@@ -88,8 +91,9 @@ class Materializer {
     bool has_space = true;
   };
   // Writes new images of `pages` on the background loop, and commits them unless one is damaged. It stops after a few
-  // files, or if space runs out, so that their predecessors can be freed. The base rises to `base` with the last page.
-  RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
+  // files, or if space runs out, so that their predecessors can be freed. The page base rises to `base` with the last
+  // page.
+  RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, ChainPoint base, SpaceUse space_use,
                              const TransformImages& transform);
 
   CopyStore& store_;

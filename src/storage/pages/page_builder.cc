@@ -36,9 +36,11 @@ absl::StatusOr<std::vector<Page>> ReadStoredPages(CopyStore& store, SegmentCopy&
   return results;
 }
 
-// Returns the number of records.
-size_t ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page) {
-  absl::InlinedVector<RedoAddress, 32> addresses;
+// Newest first.
+using RecordList = absl::InlinedVector<RedoAddress, 32>;
+
+RecordList ListIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, const Page& page) {
+  RecordList addresses;
   for (RedoAddress address = last_record; address != 0; address = redo.GetPreviousRecord(address)) {
     redo.PrefetchRecord(address);
     const RedoRecord record = redo.GetRecord(address);
@@ -47,11 +49,7 @@ size_t ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Pa
     if (InitializesPage(record.operations)) break;
     if (addresses.size() % kRecordsPerYield == 0) Yield();
   }
-  for (size_t count = addresses.size(); count > 0; --count) {
-    ApplyIfNewer(redo.GetRecord(addresses[count - 1]), page).IgnoreError();
-    if (count % kRecordsPerYield == 0) Yield();
-  }
-  return addresses.size();
+  return addresses;
 }
 
 // The chunks that are not indexed, and may have a record of `pages` at or below `lsn`.
@@ -105,6 +103,16 @@ absl::Status ApplyIfNewer(const RedoRecord& record, Page& page) {
   return status;
 }
 
+size_t ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page, absl::Status* first_error) {
+  const RecordList addresses = ListIndexedRecords(redo, last_record, page);
+  for (size_t count = addresses.size(); count > 0; --count) {
+    const absl::Status status = ApplyIfNewer(redo.GetRecord(addresses[count - 1]), page);
+    if (first_error != nullptr) first_error->Update(status);
+    if (count % kRecordsPerYield == 0) Yield();
+  }
+  return addresses.size();
+}
+
 bool HasUnindexedRecords(const SegmentCopy& copy, PageIndex page, Lsn lsn) {
   return copy.indexed_lsn < std::min(lsn, copy.chain.GetTail()) && !ListUnindexedChunks(copy, {&page, 1}, lsn).empty();
 }
@@ -119,7 +127,7 @@ PageRead::PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, 
               .id = {copy_->segment, page},
               .copy_id = copy_->id,
               .cut_count = copy_->cut_count,
-              .complete_lsn = std::clamp(lsn, copy_->chain.GetBase(), copy_->indexed_lsn)},
+              .complete_lsn = std::clamp(lsn, copy_->page_base.lsn, copy_->indexed_lsn)},
       is_cache_enabled_(cache.IsEnabled()),
       is_admitted_(older_version != nullptr || cache.ShouldAdmitPage()) {}
 
@@ -161,6 +169,9 @@ absl::Status ReadCachedPage(CopyStore& store, PageCache& cache, const CopyPointe
 
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
                                             Lsn lsn) {
+  if (!copy.HasLoadedDeltas()) {
+    return MakeError(absl::StatusCode::kUnavailable, "the delta files of segment {} are being loaded", copy.segment);
+  }
   // All three sources are located before the first suspension, so materialization cannot open a gap between them.
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   std::vector<RedoAddress> last_records;

@@ -61,4 +61,9 @@ class PageRead {
 // on the log, so all copies agree on it.
 absl::Status ApplyIfNewer(const RedoRecord& record, Page& page);
 
+// The same for `last_record` and the page's earlier records. Returns how many the page lacked. Yields if those are
+// many.
+size_t ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Page& page,
+                           absl::Status* first_error = nullptr);
+
 }  // namespace hexad::storage

@@ -53,7 +53,7 @@ void PageCache::PrefetchPage(const SegmentCopy& copy, PageIndex page) const {
 
 PageCache::Lookup PageCache::AdvanceEntry(uint32_t index, const SegmentCopy& copy, Lsn lsn) {
   CachedPage& cached = entries_[index].cached;
-  if (cached.copy_id != copy.id || cached.cut_count != copy.cut_count || cached.complete_lsn < copy.chain.GetBase()) {
+  if (cached.copy_id != copy.id || cached.cut_count != copy.cut_count || cached.complete_lsn < copy.page_base.lsn) {
     RemoveEntry(index);
     return {};
   }

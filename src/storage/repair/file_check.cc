@@ -6,9 +6,13 @@
 #include <ranges>
 
 #include "runtime/probe.h"
+#include "storage/deltas/delta_file.h"
 
 namespace hexad::storage {
 namespace {
+
+// In FileCheckPosition.page_file_number, a copy's delta files follow its page files, at this plus their numbers.
+constexpr uint64_t kFirstDeltaFilePosition = uint64_t{1} << 63;
 
 absl::Status ClassifyError(const absl::Status& status) {
   return status.ok() || IsResourceShortage(status) ? status : absl::DataLossError(status.message());
@@ -20,6 +24,26 @@ absl::Status CheckAndRepairManifest(ManifestStore& manifests) {
     RecordProbe("storage.manifest_damaged");
     spdlog::warn("the manifest will be written again: {}", GetMessage(status));
     manifests.SaveManifest();
+  }
+  return status;
+}
+
+// The copy's delta file with the lowest number that is at least `first_number`.
+std::optional<pb::DeltaFileRecord> FindNextDeltaFile(const SegmentCopy& copy, uint64_t first_number) {
+  const pb::DeltaFileRecord* next = nullptr;
+  for (const DeltaList::Entry& file : copy.deltas.GetFiles()) {
+    const uint64_t number = file.record.number();
+    if (number >= first_number && (next == nullptr || number < next->number())) next = &file.record;
+  }
+  return next == nullptr ? std::nullopt : std::optional(*next);
+}
+
+absl::Status CheckDeltaFile(CopyStore& store, SegmentCopy& copy, const pb::DeltaFileRecord& record) {
+  absl::Status status = ClassifyError(ReadDeltaFile(store.GetEnvironment().GetDisk(), copy.id, record).status());
+  if (!copy.IsUsable() || !copy.deltas.HasFile(record)) return absl::OkStatus();
+  if (absl::IsDataLoss(status) && copy.deltas.MarkFileDamaged(record)) {
+    RecordProbe("storage.delta_file_damaged");
+    spdlog::warn("{} will be written again: {}", GetDeltaFileName(copy.id, record.number()), GetMessage(status));
   }
   return status;
 }
@@ -61,11 +85,19 @@ FileCheckResult CheckNextFile(CopyStore& store, pb::FileCheckPosition position) 
     const std::vector<pb::PageFileRecord> records = copy->pages.ListFiles();
     const uint64_t first_number = segment == position.segment() ? position.page_file_number() : 0;
     const auto record = std::ranges::lower_bound(records, first_number, {}, &pb::PageFileRecord::number);
-    if (record == records.end()) continue;
-    position.set_segment(segment);
-    position.set_page_file_number(record->number() + 1);
     const CopyPointer checked_copy = copy;
-    return {CheckIndex(store, *checked_copy, *record), position};
+    if (record != records.end()) {
+      position.set_segment(segment);
+      position.set_page_file_number(record->number() + 1);
+      return {CheckIndex(store, *checked_copy, *record), position};
+    }
+    const std::optional<pb::DeltaFileRecord> delta_file =
+        FindNextDeltaFile(*copy, first_number - std::min(first_number, kFirstDeltaFilePosition));
+    if (!delta_file) continue;
+    position.set_segment(segment);
+    position.set_page_file_number(kFirstDeltaFilePosition + delta_file->number() + 1);
+    return {CheckDeltaFile(store, *checked_copy, *delta_file), position,
+            static_cast<int>(delta_file->size_bytes() / store.GetOptions().background_write_bytes) + 1};
   }
   return {};
 }

@@ -111,13 +111,14 @@ const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_cop
 }  // namespace
 
 Gossip::Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
-               const Materializer& materializer)
+               DeltaWriter& delta_writer, const Materializer& materializer, EventLoop& background_loop)
     : store_(store),
       options_(options),
       peers_(peers),
       transfer_(transfer),
       materializer_(materializer),
-      throttle_(store, options) {}
+      throttle_(store, options),
+      delta_transfer_(store, delta_writer, materializer, background_loop, throttle_) {}
 
 void Gossip::Start() {
   RepairIncompleteCopies();
@@ -411,12 +412,23 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
   // A peer that offers its log and then times out must not rule out a transfer from the others.
   std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
   std::ranges::stable_partition(responsive_peers, [](const PeerCopy& source) { return !source.peer->IsSlow(); });
-  const auto fetch_chunks = [&] {
+  const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
+  const auto has_next_delta = [&](const PeerCopy& peer) {
+    return copy.HasPages() && peer.HasDeltaAfter(copy.chain.GetTail());
+  };
+  const auto fetch_from_each = [&](const auto& is_source, const auto& fetch) {
     for (auto peer = responsive_peers.begin(); peer != responsive_peers.end();) {
-      const bool has_timed_out =
-          peer->HasChunkAfter(copy.chain.GetTail()) && absl::IsDeadlineExceeded(FetchChunks(copy, *peer));
+      const bool has_timed_out = is_source(*peer) && absl::IsDeadlineExceeded(fetch(*peer));
       peer = has_timed_out ? responsive_peers.erase(peer) : std::next(peer);
     }
+  };
+  const auto fetch_chunks = [&] {
+    fetch_from_each(has_next_chunk, [&](const PeerCopy& peer) { return FetchChunks(copy, peer); });
+  };
+  const auto fetch_deltas = [&] {
+    fetch_from_each(has_next_delta, [&](const PeerCopy& peer) {
+      return delta_transfer_.FetchDeltas(store_.FindCopy(copy.segment, copy.id), peer);
+    });
   };
   const auto transfer_pages = [&] {
     const std::vector<PeerCopy> sources = SelectPageSources(copy, rule, responsive_peers);
@@ -424,10 +436,14 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
   };
   // A new copy needs every page. The log may hold them too, but in far more reads: one for each batch ever committed.
   if (copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) transfer_pages();
+  if (copy.state.IsFilling()) fetch_deltas();
   fetch_chunks();
 
-  const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
-  if (std::ranges::none_of(responsive_peers, has_next_chunk) && transfer_pages()) fetch_chunks();
+  if (std::ranges::any_of(responsive_peers, has_next_chunk)) return responsive_peers;
+  if (std::ranges::any_of(responsive_peers, has_next_delta) || transfer_pages()) {
+    fetch_deltas();
+    fetch_chunks();
+  }
   return responsive_peers;
 }
 

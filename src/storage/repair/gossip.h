@@ -9,6 +9,7 @@
 #include "storage/copy/copy_store.h"
 #include "storage/pages/materializer.h"
 #include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/delta_transfer.h"
 #include "storage/repair/page_transfer.h"
 #include "storage/repair/peer_directory.h"
 
@@ -26,7 +27,7 @@ namespace hexad::storage {
 class Gossip {
  public:
   Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
-         const Materializer& materializer);
+         DeltaWriter& delta_writer, const Materializer& materializer, EventLoop& background_loop);
 
   void Start();
   // Starts a round now, or after the one that is running. Does not suspend.
@@ -40,7 +41,7 @@ class Gossip {
   // Returns to one comparison in each period. Call when the node may have missed chunks.
   void ResetIdleTime() { idle_period_count_ = 0; }
 
-  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
+  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_ + delta_transfer_.GetFetchedBytes(); }
 
  private:
   void CompareWithNextPeer();
@@ -63,8 +64,8 @@ class Gossip {
   void AdoptLogOnlyBase(const CopyPointer& copy, ChainPoint base);
   // Suspends if `base` is beyond the chain. Does nothing while another call is suspended.
   void RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base);
-  // Extends the chain from the peers' logs and, where those start too late or the copy is new, from their pages.
-  // Returns `peers`, without those from which a fetch has timed out.
+  // Extends the chain from the peers' logs and, where those start too late or the copy is new, from their deltas or
+  // pages. Returns `peers`, without those from which a fetch has timed out.
   std::vector<PeerCopy> CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
   // Fails if a request to `source` does.
   absl::Status FetchChunks(SegmentCopy& copy, const PeerCopy& source);
@@ -76,6 +77,7 @@ class Gossip {
   const Materializer& materializer_;
   // Separate from that of pages, so that a short hole does not wait behind a transfer.
   CatchUpThrottle throttle_;
+  DeltaTransfer delta_transfer_;
   std::map<std::string, Semaphore> connection_attempts_by_site_;
   size_t idle_period_count_ = 0;
   uint64_t fetched_bytes_ = 0;

@@ -43,9 +43,9 @@ bool PageShrinker::IsBlockedBySpace(const SegmentCopy& copy) const {
 void PageShrinker::ShrinkPages(SegmentCopy& copy, Progress& progress) {
   const std::vector<PeerCopy> sources = peers_.DescribeFullVoters(store_, copy.segment, QuorumRule(copy.rule));
   if (sources.empty() || !copy.HasPages() || copy.IsWritingPages()) return;
-  const PeerCopy& source = *std::ranges::max_element(sources, {}, &PeerCopy::GetBase);
-  if (source.GetBase() <= std::max(progress.finished_lsn, copy.chain.GetBase())) return;
-  if (progress.next_page == 0) progress.pass_lsn = source.GetBase();
+  const PeerCopy& source = *std::ranges::max_element(sources, {}, &PeerCopy::GetInitializedLsn);
+  if (source.GetInitializedLsn() <= std::max(progress.finished_lsn, copy.page_base.lsn)) return;
+  if (progress.next_page == 0) progress.pass_lsn = source.GetInitializedLsn();
 
   const PageWriteLock lock(copy);
   Progress new_progress = progress;
@@ -59,16 +59,15 @@ void PageShrinker::ShrinkPages(SegmentCopy& copy, Progress& progress) {
   RecordProbe("storage.pages_shrunk");
   // The images may be older than the base that an interrupted transfer was to reach.
   copy.unfinished_transfer.reset();
-  store_.GetManifests().CommitPages(copy, *files, copy.manifest_base);
+  store_.GetManifests().CommitPages(copy, *files);
 }
 
 void PageShrinker::FetchSmallerImages(SegmentCopy& copy, const PeerCopy& source, Progress& progress,
                                       PageFileWriter& writer) {
   pb::FetchPagesRequest request;
   *request.mutable_copy() = CreateCopyReference(copy.segment, source.description.status().copy_id());
-  request.set_changed_after(std::max(progress.finished_lsn, copy.chain.GetBase()).GetValue());
-  // Every stored page must include the records up to the copy's base.
-  request.set_min_base_lsn(std::max(progress.pass_lsn, copy.chain.GetBase()).GetValue());
+  // Every stored page must include the records up to the copy's page base, as any newer image does.
+  request.set_changed_after(std::max(progress.finished_lsn, copy.page_base.lsn).GetValue());
   request.set_page_count(kRequestPageCount);
   request.set_max_image_bytes(kMaxImageBytes);
   int64_t budget_bytes = store_.GetDiskSpace().GetUsableBytes(SpaceUse::kCleaning) / kSpaceDivisor;

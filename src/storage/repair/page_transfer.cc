@@ -32,7 +32,7 @@ SpaceUse GetSpaceUse(const DiskSpaceMonitor& space, const SegmentCopy& copy) {
 // transfer. Only the materializer can release them, and it needs the transfer's lock.
 bool ShouldYieldToMaterializer(CopyStore& store, const SegmentCopy& copy) {
   return store.GetDiskSpace().IsReclaiming() && copy.damaged_pages.empty() &&
-         std::min(copy.indexed_lsn, store.GetEpochs().GetMaterializableLsn(copy)) > copy.chain.GetBase();
+         std::min(copy.indexed_lsn, store.GetEpochs().GetMaterializableLsn(copy)) > copy.page_base.lsn;
 }
 
 // Cleaning also needs that lock, so consecutive transfers would keep each other's dead images.
@@ -86,7 +86,7 @@ TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerC
     RecordProbe("storage.transfer_resumed");
     return *std::move(plan);
   }
-  RecordProbe(copy.chain.GetBase() == Lsn() ? "storage.full_transfer" : "storage.incremental_transfer");
+  RecordProbe(copy.page_base.lsn == Lsn() ? "storage.full_transfer" : "storage.incremental_transfer");
   PageIndex page_limit = 0;
   for (const PeerCopy& source : sources) {
     page_limit = std::max(page_limit, std::min(source.description.page_limit(), kMaxSegmentPageCount));
@@ -122,7 +122,7 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
   const bool is_complete = files.ok() && job.plan.stripes.empty();
   if (is_complete || (files.ok() && !files->empty())) {
-    store_.GetManifests().CommitPages(copy, *files, is_complete ? job.plan.new_base : copy.manifest_base);
+    store_.GetManifests().CommitPages(copy, *files, is_complete ? job.plan.new_base : ChainPoint());
   }
   if (is_complete) {
     copy.transfer_completion_time = GetTime();
@@ -203,7 +203,7 @@ absl::StatusOr<pb::FetchPagesReply> PageTransfer::RequestStripe(Job& job, const 
 absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page) {
   pb::FetchPagesRequest request;
   *request.mutable_copy() = CreateCopyReference(job.copy.segment, source.description.status().copy_id());
-  request.set_changed_after(job.copy.chain.GetBase().GetValue());
+  request.set_changed_after(job.copy.page_base.lsn.GetValue());
   request.set_min_base_lsn(job.plan.new_base.lsn.GetValue());
   request.set_first_page_index(first_page);
   request.set_page_count(options_.transfer_page_count);

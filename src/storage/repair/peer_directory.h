@@ -40,6 +40,9 @@ struct PeerCopy {
   [[nodiscard]] Lsn GetScl() const { return Lsn::FromValue(description.status().scl()); }
   [[nodiscard]] Lsn GetBase() const { return Lsn::FromValue(description.base_lsn()); }
   [[nodiscard]] ChainPoint GetBasePoint() const { return {GetBase(), description.base_record_count()}; }
+  [[nodiscard]] Lsn GetDeltaEnd() const { return Lsn::FromValue(description.delta_end_lsn()); }
+  [[nodiscard]] Lsn GetInitializedLsn() const { return Lsn::FromValue(description.initialized_lsn()); }
+  [[nodiscard]] bool HasDeltaAfter(Lsn lsn) const { return GetBase() <= lsn && lsn < GetDeltaEnd(); }
   [[nodiscard]] bool HasChunkAfter(Lsn lsn) const {
     return description.log_start() <= lsn.GetValue() && GetScl() > lsn;
   }

@@ -108,8 +108,9 @@ void Scrubber::VerifyNextPages() {
 
 void Scrubber::VerifyFiles() {
   for (std::optional position = pb::FileCheckPosition(); position;) {
-    position = CheckNextFile(store_, *position).next_position;
-    Sleep(options_.scrub_period / kFileReadsPerPeriod);
+    const FileCheckResult result = CheckNextFile(store_, *position);
+    position = result.next_position;
+    Sleep(result.read_count * options_.scrub_period / kFileReadsPerPeriod);
   }
 }
 
@@ -169,7 +170,7 @@ void Scrubber::RepairCopy(SegmentCopy& copy) {
   }
   const absl::StatusOr<std::vector<PageFile>> files = writer.Finish();
   if (!files.ok() || files->empty()) return;
-  store_.GetManifests().CommitPages(copy, *files, copy.manifest_base);
+  store_.GetManifests().CommitPages(copy, *files);
   if (repaired_pages.empty()) return;
   for (const PageIndex page : repaired_pages) copy.damaged_pages.erase(page);
   RecordProbe("storage.page_repaired");

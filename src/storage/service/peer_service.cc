@@ -18,13 +18,15 @@ absl::Status RefuseCopy(const pb::CopyReference& copy, Lsn lsn) {
 
 }  // namespace
 
-PeerService::PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle)
-    : store_(store), memberships_(memberships), throttle_(throttle) {}
+PeerService::PeerService(CopyStore& store, MembershipFollower& memberships, CatchUpThrottle& throttle,
+                         const DeltaWriter& delta_writer)
+    : store_(store), memberships_(memberships), throttle_(throttle), delta_writer_(delta_writer) {}
 
 void PeerService::AddHandlers(RpcServer& server) {
   server.HandleCalls<pb::CompareCopiesRequest, pb::CompareCopiesReply>(
       std::bind_front(&PeerService::HandleCompareCopies, this));
   server.HandleCalls<pb::FetchPagesRequest, pb::FetchPagesReply>(std::bind_front(&PeerService::HandleFetchPages, this));
+  server.HandleCalls<pb::FetchDeltaRequest, pb::FetchDeltaReply>(std::bind_front(&PeerService::HandleFetchDelta, this));
   server.HandleCalls<pb::FetchPageVersionRequest, pb::FetchPagesReply>(
       std::bind_front(&PeerService::HandleFetchPageVersion, this));
 }
@@ -44,8 +46,10 @@ absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& re
     pb::CopyDescription& description = *reply.add_copies();
     copy->GetStatus(store_.GetEpochs().GetDurableLsn(), *description.mutable_status());
     description.set_log_start(chain.GetStart().GetValue());
-    description.set_base_lsn(chain.GetBase().GetValue());
-    description.set_base_record_count(chain.FindPoint(chain.GetBase()).record_count);
+    description.set_base_lsn(copy->GetPageBase().lsn.GetValue());
+    description.set_base_record_count(copy->GetPageBase().record_count);
+    description.set_delta_end_lsn(chain.GetBase().GetValue());
+    description.set_initialized_lsn(copy->initialized_lsn.GetValue());
     description.set_page_limit(copy->pages.GetPageLimit());
   }
   return absl::OkStatus();
@@ -58,7 +62,7 @@ absl::Status PeerService::HandleFetchPages(const pb::FetchPagesRequest& request,
   }
   const Lsn min_base = Lsn::FromValue(request.min_base_lsn());
   const CopyPointer copy = store_.FindCopy(request.copy().segment(), request.copy().copy_id());
-  if (copy == nullptr || !copy->HasPages() || copy->chain.GetBase() < min_base) {
+  if (copy == nullptr || !copy->HasPages() || copy->page_base.lsn < min_base) {
     return RefuseCopy(request.copy(), min_base);
   }
   const Lsn changed_after = Lsn::FromValue(request.changed_after());
@@ -78,6 +82,24 @@ absl::Status PeerService::HandleFetchPages(const pb::FetchPagesRequest& request,
   for (std::string& image : stored.images) {
     if (GetPageImageHeader(image).lsn > changed_after) reply.add_images(std::move(image));
   }
+  *reply.mutable_progress() = store_.GetEpochs().GetProgress();
+  return absl::OkStatus();
+}
+
+absl::Status PeerService::HandleFetchDelta(const pb::FetchDeltaRequest& request, pb::FetchDeltaReply& reply) {
+  const Lsn after = Lsn::FromValue(request.after_lsn());
+  const CopyPointer copy = store_.FindCopy(request.copy().segment(), request.copy().copy_id());
+  if (copy == nullptr || !copy->HasPages() || !copy->HasLoadedDeltas() || after < copy->manifest_page_base.lsn ||
+      after >= copy->chain.GetBase()) {
+    return MakeError(absl::StatusCode::kUnavailable, "copy {:016x} of segment {} has no delta after {}",
+                     request.copy().copy_id(), request.copy().segment(), after);
+  }
+  const Lsn prefix_end = copy->deltas.FindPrefixEnd(after, store_.GetOptions().max_delta_bytes);
+  const ChainPoint end = copy->FindPoint(std::min(prefix_end, copy->chain.GetBase()));
+  reply.set_contents(delta_writer_.EncodeDelta(*copy, after, end).contents);
+  if (!copy->IsUsable()) return RefuseCopy(request.copy(), end.lsn);
+  reply.set_end_lsn(end.lsn.GetValue());
+  reply.set_end_record_count(end.record_count);
   *reply.mutable_progress() = store_.GetEpochs().GetProgress();
   return absl::OkStatus();
 }

@@ -143,7 +143,7 @@ absl::StatusOr<CopyPointer> VolumeService::FindVersion(const pb::SegmentVersion&
   const Lsn required_scl = Lsn::FromValue(version.required_scl());
   if (snapshot_lsn.GetEpoch() > store_.GetEpochs().GetEpoch()) return CheckEpoch(snapshot_lsn.GetEpoch());
   HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, FindUsableCopy(version.segment(), version.copy_id()));
-  if (copy->is_log_only || copy->state.IsFilling()) {
+  if (copy->is_log_only || copy->state.IsFilling() || !copy->HasLoadedDeltas()) {
     return MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} on node {} is {}", copy->segment,
                      options_.name, copy->is_log_only ? "log-only" : "incomplete");
   }
@@ -296,6 +296,7 @@ uint64_t VolumeService::ComputeReclaimableBytes() const {
                          store_.GetManifests().ComputeReclaimableWalBytes();
   for (const CopySet::RemovedCopy& copy : store_.GetRemovedCopies()) {
     for (const pb::PageFileRecord& file : copy.record.page_files()) total_bytes += file.index_offset();
+    for (const pb::DeltaFileRecord& file : copy.record.delta_files()) total_bytes += file.size_bytes();
   }
   return total_bytes;
 }
@@ -325,14 +326,13 @@ absl::Status VolumeService::HandleNodeStatus(const pb::NodeStatusRequest& reques
   *reply.mutable_metadata_position() = store_.GetMetadataPosition();
   reply.set_revision(memberships_.GetRevision());
   reply.set_backlog_bytes(materializer_.GetBacklog().total_bytes);
-  reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetWal().GetFileBytes());
+  reply.set_stored_bytes(store_.GetPageFileBytes() + store_.GetDeltaFileBytes() + store_.GetWal().GetFileBytes());
   for (const auto& [segment, copy] : store_.GetCopies()) {
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(store_.GetEpochs().GetDurableLsn(), status);
     status.set_fetch_progress_count(copy->fetch_progress_count);
     if (copy->HasPages()) {
-      status.set_size_bytes(copy->pages.GetLiveBytes() +
-                            copy->chain.GetRedoBytes(copy->chain.GetBase(), copy->chain.GetTail()));
+      status.set_size_bytes(copy->pages.GetLiveBytes() + copy->GetBacklogBytes());
     }
     if (copy->transfer) *reply.add_transfers() = *copy->transfer;
   }

@@ -87,6 +87,16 @@ void DrawStorageOptions(Random& random, storage::StorageOptions& options) {
   options.metadata_timeout = 500ms;
 }
 
+void DrawDeltaOptions(Random& random, storage::StorageOptions& options) {
+  options.max_delta_file_count = random.DrawChoice({4, 64, 1024});
+  options.max_delta_bytes = random.DrawChoice({2 * kKiB, 16 * kKiB});
+  options.max_write_amplification = random.DrawChoice({0, 0, 16});
+  options.min_deferred_page_count = 0;
+  options.delta_load_timeout = random.DrawChoice<Duration>({0ms, 1s});
+  options.max_redo_age = std::min(options.max_redo_age, random.DrawChoice<Duration>({100ms, 500ms}));
+  options.redo_memory_bytes *= random.DrawChoice({1, 16});
+}
+
 void DrawWorkloadOptions(Random& random, WorkloadOptions& options) {
   options.group_count = random.DrawInteger(2, 12);
   options.rows_per_group = random.DrawChoice({2, 8, 24});
@@ -171,6 +181,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.uses_lease_reads = random.DrawBoolean(0.15);
   configuration.has_shadow_log = true;
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
+  if (random.DrawBoolean()) DrawDeltaOptions(random, configuration.storage);
   return configuration;
 }
 

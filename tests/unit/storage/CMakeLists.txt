@@ -16,6 +16,8 @@ hexad_add_test(storage_test
     copy/divergence_test.cc
     copy/redo_block_pool_test.cc
     copy/redo_index_test.cc
+    deltas/delta_files_test.cc
+    deltas/delta_format_test.cc
     pages/cleaning_test.cc
     pages/match_reuse_test.cc
     pages/page_cache_test.cc

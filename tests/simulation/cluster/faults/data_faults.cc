@@ -7,6 +7,7 @@
 
 #include "runtime/probe.h"
 #include "simulation/cluster/faults/faults.h"
+#include "storage/deltas/delta_file.h"
 #include "storage/wal/wal_format.h"
 
 namespace hexad::simulation {
@@ -30,6 +31,26 @@ void DamageLastWalGroup(Machine& node) {
         return;
       }
     }
+  }
+}
+
+// Leaves what a lost or misdirected write, or a removal, would leave of one delta file.
+void DamageDeltaFile(Random& random, Machine& node) {
+  const SimulatedDisk::Snapshot snapshot = node.GetDisk().TakeSnapshot();
+  std::vector<std::string> names;
+  for (const auto& [name, size] : node.GetDisk().GetFileSizes()) {
+    if (name.starts_with(storage::kDeltaFilePrefix) && snapshot.contains(name)) names.push_back(name);
+  }
+  if (names.empty()) return;
+  const std::string name = random.DrawElement(names);
+  LogFault("fault.damaged_delta_file", {&node});
+  switch (random.DrawIndex(3)) {
+    case 0:
+      return node.GetDisk().LoseFile(name);
+    case 1:
+      return node.GetDisk().ReplaceContents(name, {});
+    default:
+      return node.GetDisk().ReplaceContents(name, snapshot.at(random.DrawElement(names)));
   }
 }
 
@@ -185,6 +206,7 @@ void CorruptDisk(FaultContext& context) {
   for (int64_t count = context.random.DrawInteger(1, 4); count > 0; --count) {
     spdlog::warn("corrupted {}", node.GetDisk().CorruptRandomBlock());
   }
+  DamageDeltaFile(context.random, node);
   context.budget.EndFault({&node});
   if (context.random.DrawBoolean()) {
     context.StopMachines({&node});
@@ -202,7 +224,7 @@ void FailDisks(FaultContext& context) {
   LogFault("fault.lasting_io_error", nodes);
   context.AllowExit(nodes);
   for (Machine* node : nodes) {
-    IoErrors errors{.name_prefix = random.DrawChoice<std::string>({"", "pages-", "wal-"})};
+    IoErrors errors{.name_prefix = random.DrawChoice<std::string>({"", "delta-", "pages-", "wal-"})};
     (random.DrawBoolean(0.7) ? errors.read_probability : errors.write_probability) = random.DrawChoice({0.3, 0.9, 1.0});
     node->GetDisk().SetIoErrors(errors);
   }

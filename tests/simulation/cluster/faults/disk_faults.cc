@@ -59,7 +59,8 @@ void FailReadsOnce(FaultContext& context) {
   LogFault("fault.transient_read_error", nodes);
   for (Machine* node : nodes) {
     node->GetDisk().SetIoErrors(
-        {.next_read_count = 1, .name_prefix = context.random.DrawChoice<std::string>({"", "pages-", "wal-"})});
+        {.next_read_count = 1,
+         .name_prefix = context.random.DrawChoice<std::string>({"", "delta-", "pages-", "wal-"})});
   }
   context.StopMachines(restarted);
   context.ReleaseMachines(restarted);
