@@ -25,6 +25,8 @@ constexpr size_t kRowBytes = 80;
 constexpr size_t kValueOffset = 2;
 constexpr size_t kRowsPerPage = 96;
 constexpr size_t kPagesPerLoadChunk = 32;
+// This fraction of the pages is hot.
+constexpr size_t kHotPageDivisor = 1000;
 constexpr Duration kTickPeriod = 1ms;
 constexpr Epoch kEpoch = 1;
 constexpr double kMegabyte = 1e6;
@@ -37,6 +39,10 @@ struct BenchmarkOptions {
   double record_rate = 11'750;
   double read_rate = 5'700;
   double max_redo_age_seconds = 3.5;
+  size_t redo_mebibytes = 1024;
+  size_t update_bytes = sizeof(Lsn);
+  double hot_share = 0;
+  bool uses_deltas = true;
   size_t cache_mebibytes = 0;
   int duration_seconds = 1800;
   int report_seconds = 60;
@@ -95,6 +101,11 @@ pb::Manifest FormatDirectory(Environment& environment, const StorageOptions& opt
 StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
   StorageOptions storage;
   storage.max_redo_age = std::chrono::duration_cast<Duration>(options.max_redo_age_seconds * 1s);
+  storage.redo_memory_bytes = options.redo_mebibytes << 20;
+  storage.max_delta_file_count = options.uses_deltas ? 16384 : 0;
+  // A count for each `max_redo_age`, so it is scaled with that.
+  storage.min_deferred_page_count =
+      storage.min_deferred_page_count * storage.max_redo_age / StorageOptions().max_redo_age;
   return storage;
 }
 
@@ -138,6 +149,8 @@ class NodeBenchmark {
       while (materializer_.GetAcknowledgementDelay() > 0ns) Sleep(storage_options_.maintenance_period);
     }
     while (store_.GetIndexedBytes() > 0) Sleep(storage_options_.maintenance_period);
+    fmt::print(stderr, "loading {} pages wrote {} page images and {} bytes of delta files\n", pages_.size(),
+               store_.GetManifests().GetPageWriteCount(), delta_writer_.GetWrittenBytes());
   }
 
   void RunLoad() {
@@ -197,10 +210,12 @@ class NodeBenchmark {
   void UpdateRow() {
     std::string value;
     AppendFixed(last_lsn_ + 1, value);
+    while (value.size() < options_.update_bytes) value += static_cast<char>(random_());
     std::string operations;
     AppendSpliceCell(operations, GetRowIndex(last_lsn_ + 1), kValueOffset, value.size(), value);
     record_bytes_ = RedoIndex::GetRecordBytes({.operations = operations});
-    AddRecord(random_() % pages_.size(), operations);
+    const bool is_hot = std::bernoulli_distribution(options_.hot_share)(random_);
+    AddRecord(random_() % (is_hot ? pages_.size() / kHotPageDivisor : pages_.size()), operations);
   }
 
   void AppendChunks() {
@@ -258,7 +273,8 @@ class NodeBenchmark {
       Sleep(500ms);
       uint64_t live_bytes = 0;
       for (const CopyPointer& copy : copies_) live_bytes += copy->pages.GetLiveBytes();
-      const double disk_ratio = static_cast<double>(MeasurePageFileBytes()) / static_cast<double>(live_bytes);
+      const double disk_ratio =
+          static_cast<double>(MeasurePageFileBytes() + store_.GetDeltaFileBytes()) / static_cast<double>(live_bytes);
       samples_.max_disk_ratio = std::max(samples_.max_disk_ratio, disk_ratio);
       samples_.max_backlog_bytes = std::max(samples_.max_backlog_bytes, store_.GetIndexedBytes());
     }
@@ -336,6 +352,14 @@ int RunCommand(int argc, char** argv) {
   app.add_option("--read-rate", options.read_rate, "Cell reads/s")->check(CLI::Range(0, 250'000));
   app.add_option("--max-redo-age", options.max_redo_age_seconds, "Seconds. Scale it down with --pages")
       ->check(CLI::PositiveNumber);
+  app.add_option("--redo-memory", options.redo_mebibytes, "In MiB. Scale it down with --pages")
+      ->check(CLI::Range(1, 16384));
+  app.add_option("--update-bytes", options.update_bytes,
+                 "What an update writes. With 32, a record is as large as the ledger's")
+      ->check(CLI::Range(sizeof(Lsn), kRowBytes - kValueOffset));
+  app.add_option("--hot-share", options.hot_share, "The share of the updates that go to a thousandth of the pages")
+      ->check(CLI::Range(0., 1.));
+  app.add_flag("--deltas,!--no-deltas", options.uses_deltas, "Whether the node may write delta files");
   app.add_option("--cache", options.cache_mebibytes, "The node's page cache, in MiB");
   app.add_option("--duration", options.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--report", options.report_seconds, "Seconds for each line")->check(CLI::PositiveNumber);

@@ -114,6 +114,9 @@ class StorageNode::Components {
     sink.AddGauge("hexad_storage_copies", "Segment copies on the node.", store_->GetCopies().size());
     sink.AddGauge("hexad_storage_wal_bytes", "Size of the WAL.", wal.GetFileBytes());
     sink.AddGauge("hexad_storage_page_file_bytes", "Size of the page files.", store_->GetPageFileBytes());
+    sink.AddGauge("hexad_storage_delta_file_bytes", "Size of the delta files.", store_->GetDeltaFileBytes());
+    sink.AddCounter("hexad_storage_delta_written_bytes_total", "Bytes written to delta files.",
+                    delta_writer_.GetWrittenBytes());
     uint64_t live_bytes = 0;
     for (const auto& [segment, copy] : store_->GetCopies()) live_bytes += copy->pages.GetLiveBytes();
     sink.AddGauge("hexad_storage_live_page_bytes", "Size of each page's newest image.", live_bytes);

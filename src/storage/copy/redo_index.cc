@@ -29,6 +29,8 @@ constexpr RedoAddress kBlockUnits = kBlockBytes / kUnitBytes;
 // About half a millisecond of sorting.
 constexpr size_t kBlocksPerPause = 8;
 constexpr size_t kScanAheadBytes = 2048;
+// About the cost of a search among the checkpoints.
+constexpr size_t kStepsBeforeSkip = 16;
 static_assert(kBlockBytes > kMaxRedoOperationBytes + 2 * kHeaderBytes);
 
 constexpr RedoAddress CountUnits(size_t operation_bytes) {
@@ -147,6 +149,8 @@ void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& p
                                       record.page_version,
                                       record.ends_transaction};
     changed_page_count_ += previous < begin_ ? 1 : 0;
+    if (IsCheckpoint(record)) [[unlikely]]
+      checkpoints_[record.page.index].push_back(end_);
     char* target = snapshot_.GetPointer(end_);
     PrefetchLine(target + kScanAheadBytes);
     std::memcpy(target, &header, sizeof header);
@@ -165,8 +169,27 @@ void RedoIndex::AddBlock(RedoBlockPool& pool) {
 
 RedoAddress RedoIndex::FindLastRecord(PageIndex page, Lsn lsn) const {
   RedoAddress address = page < last_records_.size() ? last_records_[page] : 0;
-  while (address != 0 && snapshot_.GetHeader(address).lsn > lsn) address = snapshot_.GetPreviousRecord(address);
+  for (size_t step_count = 0; address != 0 && snapshot_.GetHeader(address).lsn > lsn; ++step_count) {
+    if (step_count == kStepsBeforeSkip) address = SkipToCheckpoint(page, lsn, address);
+    address = snapshot_.GetPreviousRecord(address);
+  }
   return address;
+}
+
+RedoAddress RedoIndex::SkipToCheckpoint(PageIndex page, Lsn lsn, RedoAddress address) const {
+  const auto entry = checkpoints_.find(page);
+  if (entry == checkpoints_.end()) return address;
+  const auto checkpoint = std::ranges::upper_bound(entry->second, lsn, {},
+                                                   [&](RedoAddress other) { return snapshot_.GetHeader(other).lsn; });
+  return checkpoint == entry->second.end() ? address : std::min(address, *checkpoint);
+}
+
+void RedoIndex::TrimCheckpoints(RedoAddress begin, RedoAddress end, RedoAddress shift) {
+  for (auto& [page, addresses] : checkpoints_) {
+    std::erase_if(addresses, [&](RedoAddress address) { return address < begin || address >= end; });
+    for (RedoAddress& address : addresses) address -= shift;
+  }
+  absl::erase_if(checkpoints_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 RedoAddress RedoIndex::FindEnd(Lsn lsn) const {
@@ -185,6 +208,7 @@ void RedoIndex::RemoveRecordsAbove(Lsn lsn) {
     changed_page_count_ -= previous < begin_ ? 1 : 0;
   }
   end_ = new_end;
+  TrimCheckpoints(begin_, end_, 0);
   const auto first_block = snapshot_.blocks_->begin();
   snapshot_.blocks_ = std::make_shared<RedoSnapshot::Blocks>(first_block, first_block + GetBlockIndex(end_) + 1);
 }
@@ -201,6 +225,7 @@ void RedoIndex::ReleaseRecordsUpTo(Lsn lsn) {
   changed_page_count_ =
       std::ranges::count_if(last_records_, [&](RedoAddress address) { return address >= first_kept; });
   for (RedoAddress& address : last_records_) address -= std::min(address, shift);
+  TrimCheckpoints(first_kept, end_, shift);
   begin_ = first_kept - shift;
   end_ -= shift;
   snapshot_.blocks_ =

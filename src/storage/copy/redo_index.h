@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "protocol/redo_record.h"
 #include "storage/copy/redo_block_pool.h"
@@ -14,6 +15,9 @@ namespace hexad::storage {
 
 // Names a record within one RedoSnapshot: its offset in units of 8 bytes, plus 1. Zero names none.
 using RedoAddress = uint32_t;
+
+// True for one in every 256 consecutive records of a page.
+inline bool IsCheckpoint(const RedoRecord& record) { return static_cast<uint8_t>(record.page_version) == UINT8_MAX; }
 
 // Records ordered by page, and within a page by LSN.
 struct PageRecords {
@@ -81,6 +85,10 @@ class RedoIndex {
 
  private:
   void AddBlock(RedoBlockPool& pool);
+  // The page's first checkpoint above `lsn`, or `address` if that is earlier.
+  [[nodiscard]] RedoAddress SkipToCheckpoint(PageIndex page, Lsn lsn, RedoAddress address) const;
+  // Keeps the checkpoints from `begin` on that precede `end`, and lowers their addresses by `shift`.
+  void TrimCheckpoints(RedoAddress begin, RedoAddress end, RedoAddress shift);
 
   RedoSnapshot snapshot_;
   // The first record that has not been released, and the address after the last.
@@ -89,6 +97,8 @@ class RedoIndex {
   size_t changed_page_count_ = 0;
   // By page index.
   std::vector<RedoAddress> last_records_;
+  // The records for which IsCheckpoint holds, in order. A read at an old snapshot skips a hot page's chain with them.
+  absl::flat_hash_map<PageIndex, std::vector<RedoAddress>> checkpoints_;
 };
 
 }  // namespace hexad::storage

@@ -232,10 +232,11 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   if (!space.HasSpace(SpaceUse::kPageWrite, kMaxPageImageBytes)) return nullptr;
   if (ShouldMaterializeInSteps()) return SelectCopyWithOldestRedo();
   const Duration max_age = options_.max_redo_age / (space.IsReclaiming() ? kReclaimingAgeDivisor : 1);
-  const bool is_memory_full = backlog_.total_bytes > options_.redo_memory_bytes * kFullMemoryRatio;
   const double threshold_ratio = 1 - kMaxThresholdJitter * static_cast<uint8_t>(store_.GetIncarnation()) / UINT8_MAX;
-  const bool needs_memory =
-      GetPressure() > threshold_ratio * (is_memory_full ? kFullMemoryStartPressure : kStartPressure);
+  const auto needs_memory = [&](double full_ratio) {
+    const bool is_full = backlog_.total_bytes > options_.redo_memory_bytes * full_ratio;
+    return GetPressure() > threshold_ratio * (is_full ? kFullMemoryStartPressure : kStartPressure);
+  };
   const Wal& wal = store_.GetWal();
   const WalFileNumber first_replay_file = std::max(
       wal.GetFirstIntactFile(), wal.FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes)));
@@ -259,7 +260,9 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
     const bool has_paused_transfer =
         copy->unfinished_transfer && chain.GetTail() < copy->unfinished_transfer->new_base.lsn;
     const bool needs_space = IsBacklogAtDiskLimit() || (space.IsReclaiming() && has_paused_transfer);
-    if ((needs_memory || is_old || has_excess_files || needs_space) && bytes > selected_bytes) {
+    // Deltas give way to held redo as it arrives, and not in one burst once memory is full.
+    const double full_ratio = prefers_deltas ? kStartPressure : kFullMemoryRatio;
+    if ((needs_memory(full_ratio) || is_old || has_excess_files || needs_space) && bytes > selected_bytes) {
       selected = copy;
       selected_bytes = bytes;
     }

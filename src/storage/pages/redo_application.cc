@@ -23,8 +23,6 @@ constexpr uint16_t kCompressionPeriod = 16;
 // With this share of its pages changed, a copy's dead images would exceed the default `max_garbage_ratio`.
 constexpr double kMinRewrittenPageRatio = 2. / 3;
 
-// A page is stored once in this many versions, which bounds the records that a read applies.
-constexpr uint16_t kMaxChainLength = 256;
 constexpr size_t kRecordsPerYield = 16384;
 
 void LogInvalidPage(const absl::Status& status) {
@@ -89,7 +87,7 @@ UrgentPages FindUrgentPages(const RedoSnapshot& redo, RedoAddress begin, RedoAdd
   absl::btree_map<PageIndex, RedoAddress> last_records;
   size_t record_count = 0;
   redo.VisitRecords(begin, end, [&](RedoAddress address, const RedoRecord& record) {
-    if (InitializesPage(record.operations) || record.page_version % kMaxChainLength == kMaxChainLength - 1) {
+    if (InitializesPage(record.operations) || IsCheckpoint(record)) {
       last_records[record.page.index] = address;
     } else if (const auto entry = last_records.find(record.page.index); entry != last_records.end()) {
       entry->second = address;

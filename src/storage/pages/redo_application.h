@@ -25,7 +25,7 @@ struct UrgentPages {
 };
 
 // Among the records from `begin` on that precede `end`: the pages that they initialize, which may free space, and those
-// whose chain has grown long. Yields.
+// that they give a checkpoint, which bounds the records that a read applies. Yields.
 UrgentPages FindUrgentPages(const RedoSnapshot& redo, RedoAddress begin, RedoAddress end);
 
 // Like ApplyRecords, for urgent.pages[index]. An unchanged image is cleared. Yields.

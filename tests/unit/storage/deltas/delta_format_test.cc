@@ -93,5 +93,27 @@ TEST_F(DeltaFormatTest, IndexCountsChangedPagesAcrossReleasesAndCuts) {
   }
 }
 
+TEST(RedoIndexCheckpointTest, FindsEveryVersionOfAHotPageAcrossReleasesAndCuts) {
+  RedoBlockPool pool;
+  RedoIndex index;
+  std::string operations;
+  AppendWriteBytes(operations, 0, std::string(200, 'x'));
+  // The page has the even counters.
+  const auto add_records = [&](Epoch epoch, uint64_t first_counter, uint64_t last_counter) {
+    for (uint64_t counter = first_counter; counter <= last_counter; counter += 2) {
+      const RedoRecord record{Lsn(epoch, counter), {kSegment, 3}, static_cast<uint16_t>(counter / 2), true, operations};
+      index.AddRecords({&record, 1}, pool);
+    }
+  };
+  add_records(1, 2, 30'000);
+  index.ReleaseRecordsUpTo(Lsn(1, 10'000));
+  index.RemoveRecordsAbove(Lsn(1, 20'000));
+  add_records(2, 2, 3000);
+  for (uint64_t counter = 10'002; counter <= 25'000; ++counter) {
+    const RedoAddress address = index.FindLastRecord(3, Lsn(1, counter));
+    ASSERT_EQ(index.GetSnapshot().GetRecord(address).lsn, Lsn(1, std::min<uint64_t>(counter / 2 * 2, 20'000)));
+  }
+}
+
 }  // namespace
 }  // namespace hexad::storage
