@@ -102,7 +102,7 @@ StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
   StorageOptions storage;
   storage.max_redo_age = std::chrono::duration_cast<Duration>(options.max_redo_age_seconds * 1s);
   storage.redo_memory_bytes = options.redo_mebibytes << 20;
-  storage.max_delta_file_count = options.uses_deltas ? 16384 : 0;
+  if (!options.uses_deltas) storage.max_delta_file_count = 0;
   // A count for each `max_redo_age`, so it is scaled with that.
   storage.min_deferred_page_count =
       storage.min_deferred_page_count * storage.max_redo_age / StorageOptions().max_redo_age;

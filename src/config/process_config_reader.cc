@@ -97,7 +97,7 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   options.name = process.name;
   options.site = process.site;
   options.address = process.GetAddress();
-  options.redo_memory_bytes = std::min(machine.memory_bytes / 4, 8 * kGibibyte);
+  options.redo_memory_bytes = std::min(machine.memory_bytes / 4, 16 * kGibibyte);
   table.ReadSize("redo_memory", options.redo_memory_bytes, 8 * kMebibyte, 16 * kGibibyte);
   table.ReadDuration("max_redo_age", options.max_redo_age);
   table.ReadSize("max_replay_size", options.max_replay_bytes, kMebibyte);
@@ -105,7 +105,7 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   table.ReadSize("disk_reserve", options.disk_reserve_bytes, 64 * kMebibyte);
   table.ReadSize("repair_rate_under_load", options.loaded_transfer_bytes_per_second, kMebibyte);
   table.ReadDuration("scrub_period", options.scrub_period);
-  options.page_cache_bytes = std::min(options.redo_memory_bytes, machine.memory_bytes / 4);
+  options.page_cache_bytes = std::min({options.redo_memory_bytes, machine.memory_bytes / 4, 8 * kGibibyte});
   table.ReadSize("page_cache_size", options.page_cache_bytes, 0);
   bool use_page_cache = true;
   table.ReadBoolean("use_page_cache", use_page_cache);

@@ -25,10 +25,8 @@ struct StorageOptions {
   // Redo leaves the WAL, for its pages or a delta file, once it is this old or this far back. These bound the replay.
   Duration max_redo_age = 60s;
   uint64_t max_replay_bytes = uint64_t{1} << 30;
-  // Copies are materialized while the node has more delta files than this. With 0 it writes none. Delta files save a
-  // large volume four fifths of its disk writes, and are off until they have passed the fault tests on real processes.
-  // See journal/decisions/delta_files.md.
-  size_t max_delta_file_count = 0;
+  // Copies are materialized while the node has more delta files than this. With 0 it writes none.
+  size_t max_delta_file_count = 16384;
   // A delta file ends with the chunk that brings its records to this size in memory.
   size_t max_delta_bytes = size_t{2} << 20;
   // Redo goes to a delta file only if its pages are over this many times its size in memory, and if the node would

@@ -77,9 +77,11 @@ struct VolumeOptions {
   Duration connection_refresh_interval = 10ms;
 
   // Older snapshots no longer hold back collection, and fail if they need a collected page version.
-  Duration max_snapshot_age = 60s;
+  Duration max_snapshot_age = 1h;
   // A replica that is detached, or that followed the previous writer, holds back collection for this long.
   Duration replica_grace_period = 3s;
+  // A silent replica's last report holds it back for this long, while every node has room for long snapshots.
+  Duration silent_replica_timeout = 15s;
 
   // Writes wait while this much redo lacks a quorum.
   size_t max_undurable_bytes = size_t{64} << 20;

@@ -58,6 +58,7 @@ bool DeltaWriter::IsDue(const DeltaPolicy& policy, const SegmentCopy& copy, doub
   if (limit <= chain.GetBase()) return false;
   const bool is_held = store_.GetEpochs().GetMaterializableLsn(copy) <= chain.GetBase();
   const bool is_preferred = is_held || policy.PrefersDeltas(copy);
+  if (!is_preferred && !policy.HasLongJobs()) return false;
   if (!is_preferred) ratio *= kOverdueFactor;
   const StorageOptions& options = store_.GetOptions();
   if (GetTime() - copy.wal_release_time > ratio * options.max_redo_age) return true;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/held_redo.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/deltas/delta_policy.h"
@@ -117,6 +118,7 @@ void Materializer::MeasureDiskSpace() {
   space.SetWalFull(store_.GetWal().IsFull());
   space.MeasureSpace(backlog_.total_bytes);
   held_space_levels_ = ComputeHeldSpaceLevels(store_, backlog_.held_bytes);
+  delta_quota_bytes_ = DeltaPolicy(store_).GetQuotaBytes();
   if (space.GetLevel() != old_level) store_.NotifyChange();
   store_.GetWal().SetFileSizeLimit(space.GetWalFileSizeLimit());
   store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
@@ -151,7 +153,11 @@ double Materializer::GetPressure() const {
 }
 
 uint32_t Materializer::GetHeldPercent() const {
-  return std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
+  const uint64_t memory_percent = std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
+  // One node's lack of disk space does not end short snapshots.
+  const uint64_t disk_percent = std::min<uint64_t>(
+      kMaxHeldPercent, kLongSnapshotHeldPercent * backlog_.held_bytes / std::max<uint64_t>(delta_quota_bytes_, 1));
+  return std::max(memory_percent, disk_percent);
 }
 
 Duration Materializer::GetAcknowledgementDelay() const {

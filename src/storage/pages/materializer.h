@@ -45,6 +45,8 @@ class Materializer {
   [[nodiscard]] const MaterializerCounters& GetCounters() const { return counters_; }
   // These reflect the last maintenance period.
   [[nodiscard]] const Backlog& GetBacklog() const { return backlog_; }
+  // The share of the redo memory that is held. A node that has no disk space for a long snapshot reports more, up to
+  // kMaxHeldPercent.
   [[nodiscard]] uint32_t GetHeldPercent() const;
   [[nodiscard]] const pb::HeldSpaceLevels& GetHeldSpaceLevels() const { return held_space_levels_; }
   [[nodiscard]] Duration GetAcknowledgementDelay() const;
@@ -102,6 +104,7 @@ class Materializer {
   EventLoop& background_loop_;
   Backlog backlog_;
   pb::HeldSpaceLevels held_space_levels_;
+  uint64_t delta_quota_bytes_ = 0;
   uint64_t received_redo_bytes_ = 0;
   // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
   uint64_t admitted_redo_limit_ = 0;

@@ -141,10 +141,10 @@ void WriterTerm::AdvanceReadPoint() {
   ReadPoint read_point(options.max_snapshot_age);
   while (!is_stopped_) {
     const Lsn durable_lsn = state_.durable_lsn.GetLsn();
-    const Lsn oldest_snapshot =
-        std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(), verifications_.GetOldestSnapshot()});
-    log_writer_->SetMinReadPoint(
-        read_point.Advance(GetTime(), durable_lsn, oldest_snapshot, log_writer_->GetHeldPercent()));
+    const uint32_t held_percent = log_writer_->GetHeldPercent();
+    const Lsn oldest_snapshot = std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(held_percent),
+                                          verifications_.GetOldestSnapshot()});
+    log_writer_->SetMinReadPoint(read_point.Advance(GetTime(), durable_lsn, oldest_snapshot, held_percent));
     Sleep(options.heartbeat_period / 2);
   }
 }

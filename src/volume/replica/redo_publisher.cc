@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/append_frame.h"
+#include "protocol/held_redo.h"
 #include "runtime/fiber.h"
 
 namespace hexad::volume {
@@ -121,12 +122,14 @@ bool RedoPublisher::IsRecent(const Replica& replica, TimePoint now) const {
   return now - replica.report_time < state_.options.replica_grace_period;
 }
 
-Lsn RedoPublisher::GetOldestSnapshot() const {
+Lsn RedoPublisher::GetOldestSnapshot(uint32_t held_percent) const {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
   Lsn oldest_snapshot = Lsn::GetMax();
   for (const auto& [name, replica] : replicas_) {
-    if (IsRecent(replica, now)) oldest_snapshot = std::min(oldest_snapshot, replica.oldest_snapshot);
+    const bool is_awaited =
+        held_percent <= kLongSnapshotHeldPercent && now - replica.report_time < state_.options.silent_replica_timeout;
+    if (IsRecent(replica, now) || is_awaited) oldest_snapshot = std::min(oldest_snapshot, replica.oldest_snapshot);
   }
   return oldest_snapshot;
 }

@@ -26,8 +26,8 @@ class RedoPublisher {
   // Ends each replica's stream at its next report.
   void StopStreams() { is_stopped_ = true; }
 
-  // The oldest snapshot of any replica heard from recently, or Lsn::GetMax().
-  [[nodiscard]] Lsn GetOldestSnapshot() const;
+  // The oldest snapshot of any replica heard from recently, or Lsn::GetMax(). A high `held_percent` shortens that time.
+  [[nodiscard]] Lsn GetOldestSnapshot(uint32_t held_percent) const;
   // A recent replica, if possible one that survives the loss of this site, and the same one for as long as it
   // qualifies. Empty if there is none.
   std::string SelectLikelySuccessor();

@@ -2,15 +2,18 @@
 
 #include <algorithm>
 
+#include "protocol/held_redo.h"
 #include "runtime/probe.h"
 
 namespace hexad::volume {
 namespace {
 
-constexpr uint32_t kMaxHeldPercent = 80;
-// Memory pressure never shortens the age limit below this fraction.
+// An older snapshot is a long one.
+constexpr Duration kMaxShortSnapshotAge = 60s;
+// Long snapshots are given up no faster than the nodes report the effect, so that only the oldest expire.
+constexpr Duration kLongSnapshotReductionPeriod = 1s;
+// Memory pressure never shortens the age limit below the lesser of this fraction and this duration.
 constexpr int kMaxAgeReduction = 32;
-// Except to this, once held redo fills a node's memory. Each read there then scans the rest of the redo in the WAL.
 constexpr Duration kFullMemoryAgeLimit = 2s;
 
 }  // namespace
@@ -19,11 +22,15 @@ Lsn ReadPoint::Advance(TimePoint now, Lsn durable_lsn, Lsn oldest_snapshot, uint
   history_.emplace_back(now, durable_lsn);
   read_point_ = std::max(read_point_, std::min(durable_lsn, oldest_snapshot));
   Duration age_limit = max_snapshot_age_;
+  const Duration held_age = now - history_.front().first;
+  const auto reduce_age_limit = [&](Duration min_age_limit) {
+    age_limit = std::min(std::max(held_age - held_age / 8, min_age_limit), max_snapshot_age_);
+    reduction_time_ = now;
+  };
   if (held_percent > kMaxHeldPercent) {
-    const Duration held_age = now - history_.front().first;
-    Duration min_age_limit = max_snapshot_age_ / kMaxAgeReduction;
-    if (held_percent >= 100) min_age_limit = std::min(min_age_limit, kFullMemoryAgeLimit);
-    age_limit = std::clamp(held_age - held_age / 8, min_age_limit, max_snapshot_age_);
+    reduce_age_limit(std::min(max_snapshot_age_ / kMaxAgeReduction, kFullMemoryAgeLimit));
+  } else if (held_percent > kLongSnapshotHeldPercent && now >= reduction_time_ + kLongSnapshotReductionPeriod) {
+    reduce_age_limit(kMaxShortSnapshotAge);
   }
   for (; !history_.empty() && (history_.front().second <= read_point_ || now - history_.front().first > age_limit);
        history_.pop_front()) {

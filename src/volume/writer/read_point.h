@@ -9,7 +9,7 @@
 namespace hexad::volume {
 
 // Computes the minimum read point: the oldest snapshot in use, unless that is too old or costs storage nodes too much
-// memory. It never falls, and never exceeds the durable LSN. It does no I/O, and is not thread-safe.
+// memory or disk space. It never falls, and never exceeds the durable LSN. It does no I/O, and is not thread-safe.
 class ReadPoint {
  public:
   explicit ReadPoint(Duration max_snapshot_age) : max_snapshot_age_(max_snapshot_age) {}
@@ -20,6 +20,7 @@ class ReadPoint {
  private:
   const Duration max_snapshot_age_;
   Lsn read_point_;
+  TimePoint reduction_time_ = TimePoint::min();
   // Samples of the durable LSN above the read point, oldest first.
   std::deque<std::pair<TimePoint, Lsn>> history_;
 };

@@ -40,6 +40,7 @@ volume::VolumeOptions CreateSmallVolumeOptions() {
   options.extended_silence_timeout = 2s;
   options.max_snapshot_age = 2s;
   options.replica_grace_period = 500ms;
+  options.silent_replica_timeout = 1s;
   options.max_undurable_bytes = 256 * kKiB;
   options.max_queue_bytes = 64 * kKiB;
   options.replica_backlog_bytes = 128 * kKiB;

@@ -24,9 +24,24 @@ TEST(ReadPointTest, HoldsASnapshotUntilItsMaximumAge) {
 
 TEST(ReadPointTest, KeepsOnlyRecentSnapshotsUnderMemoryPressure) { EXPECT_EQ(GetReadPointAfter(30, 95), 27); }
 
-TEST(ReadPointTest, GivesUpALongLivedSnapshotOnlyOnceItsRedoFillsTheMemory) {
-  EXPECT_EQ(GetReadPointAfter(30, 99, 1h), 3);
+TEST(ReadPointTest, MemoryPressureDoesNotDependOnALongMaximumAge) {
+  EXPECT_EQ(GetReadPointAfter(30, 80, 1h), 3);
+  EXPECT_EQ(GetReadPointAfter(30, 81, 1h), 27);
   EXPECT_EQ(GetReadPointAfter(30, 100, 1h), 27);
+}
+
+TEST(ReadPointTest, HoldsALongSnapshotOnlyWithinItsQuota) {
+  EXPECT_EQ(GetReadPointAfter(3600, 70, 1h), 3);
+  EXPECT_EQ(GetReadPointAfter(64, 71, 1h), 3);
+  EXPECT_EQ(GetReadPointAfter(200, 71, 1h), 139);
+}
+
+TEST(ReadPointTest, ExceededQuotaEndsOnlyTheOldestSnapshots) {
+  ReadPoint read_point(1h);
+  for (int second = 1; second <= 800; ++second) read_point.Advance(TimePoint(second * 1s), Lsn(2, second), Lsn(), 0);
+  Lsn lsn;
+  for (int step = 0; step < 20; ++step) lsn = read_point.Advance(TimePoint(801s + step * 10ms), Lsn(2, 800), Lsn(), 75);
+  EXPECT_EQ(lsn, Lsn(2, 100));
 }
 
 }  // namespace
