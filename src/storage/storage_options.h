@@ -33,6 +33,8 @@ struct StorageOptions {
   // write over this many pages if all of its copies were alike.
   uint64_t max_write_amplification = 16;
   size_t min_deferred_page_count = 2048;
+  // A node that has received no redo for `max_redo_age` materializes its delta files, unless a test clears this.
+  bool materializes_when_idle = true;
   // A start waits this long for the delta files. A copy whose files are still being loaded refuses reads.
   Duration delta_load_timeout = 1s;
   // Acknowledgements are delayed by up to twice this while materialization is behind.

@@ -130,6 +130,7 @@ void Materializer::MeasureRedoRate() {
       (total_bytes - std::exchange(received_redo_bytes_, total_bytes)) / (options_.maintenance_period / 1.0s);
   redo_bytes_per_second_ += kRateSmoothing * (rate - redo_bytes_per_second_);
   is_idle_ = rate == 0;
+  if (!is_idle_) last_redo_time_ = GetTime();
 }
 
 void Materializer::UpdatePace() {
@@ -248,6 +249,8 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
       wal.GetFirstIntactFile(), wal.FindFileWithin(static_cast<uint64_t>(threshold_ratio * options_.max_replay_bytes)));
   const WalFileNumber first_overdue_file = wal.FindFileWithin(kOverdueFactor * options_.max_replay_bytes);
   const DeltaPolicy policy(store_);
+  const bool has_long_been_idle =
+      options_.materializes_when_idle && GetTime() - last_redo_time_ > options_.max_redo_age;
   CopyPointer selected;
   uint64_t selected_bytes = 0;
   for (const auto& [segment, copy] : store_.GetCopies()) {
@@ -260,7 +263,8 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
         chain.GetOldestFile(target) > oldest_file) {
       return copy;
     }
-    const bool is_old = !prefers_deltas && GetTime() - copy->materialization_time > threshold_ratio * max_age;
+    const bool is_old =
+        prefers_deltas ? has_long_been_idle : GetTime() - copy->materialization_time > threshold_ratio * max_age;
     const bool has_excess_files = policy.HasTooManyFiles() && copy->deltas.FindFileUpTo(target) != nullptr;
     const uint64_t bytes = copy->GetBacklogBytes(target);
     const bool has_paused_transfer =

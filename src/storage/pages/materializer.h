@@ -31,7 +31,8 @@ struct MaterializerCounters {
 // Turns redo into stored pages, cleans page files, and tells the append streams when to slow down. It schedules on
 // the main loop, and computes on the background loop.
 //
-// It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows. The
+// It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows: meanwhile
+// DeltaWriter takes sparse redo out of the WAL. The
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
 // Pages are written only a little faster than the arriving redo and the cleaning that it causes require, because a
 // burst delays the WAL's writes and the servers' reads. See journal/decisions/materialization.md.
@@ -110,6 +111,7 @@ class Materializer {
   uint64_t admitted_redo_limit_ = 0;
   // No redo arrived in the last maintenance period, so there are no commits to yield to.
   bool is_idle_ = true;
+  TimePoint last_redo_time_ = GetTime();
   // A moving average.
   double redo_bytes_per_second_ = 0;
   // In the latest materialization.

@@ -131,7 +131,7 @@ def corrupt_disk(episode: Episode, generator: random.Random) -> Steps:
             cluster.corrupted_nodes.add(node)
             cluster.apply_action(generator.choice(["kill", "cut_power", "pause"]), [node])
             cluster.wait_until_stopped(node)
-            pattern = generator.choice(["wal-*", "pages-*", "pages-*", "*"])
+            pattern = generator.choice(["wal-*", "delta-*", "pages-*", "pages-*", "*"])
             paths = sorted(cluster.get_data_directory(node).glob(pattern))
             for path in generator.sample(paths, min(len(paths), generator.choice([1, 3, 20]))):
                 corrupt_file(path, generator)

@@ -93,6 +93,7 @@ void DrawDeltaOptions(Random& random, storage::StorageOptions& options) {
   options.max_delta_bytes = random.DrawChoice({2 * kKiB, 16 * kKiB});
   options.max_write_amplification = random.DrawChoice({0, 0, 16});
   options.min_deferred_page_count = 0;
+  options.materializes_when_idle = random.DrawBoolean(0.3);
   options.delta_load_timeout = random.DrawChoice<Duration>({0ms, 1s});
   options.max_redo_age = std::min(options.max_redo_age, random.DrawChoice<Duration>({100ms, 500ms}));
   options.redo_memory_bytes *= random.DrawChoice({1, 16});

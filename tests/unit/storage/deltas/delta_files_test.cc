@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/held_redo.h"
 #include "storage/copy/manifest.h"
 #include "storage/deltas/delta_file.h"
 #include "storage/peer.pb.h"
@@ -25,6 +26,7 @@ class DeltaCluster : public TestCluster {
     options.max_write_amplification = 0;
     options.min_deferred_page_count = 0;
     options.max_redo_age = 500ms;
+    options.materializes_when_idle = false;
     options.redo_memory_bytes = size_t{4} << 20;
     options.retained_wal_bytes = 0;
   }
@@ -110,6 +112,33 @@ TEST_F(DeltaFilesTest, MemoryPressureMaterializesAndRemovesTheFiles) {
     EXPECT_GT(GetProbeCount("storage.deltas_materialized"), 0);
     RestartAlone();
     EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(DeltaFilesTest, IdleNodeMaterializesItsDeltas) {
+  GetOptions().materializes_when_idle = true;
+  RunTest([&] {
+    for (int count = 0; count < 30; ++count, Sleep(100ms)) CommitChunks(kVoters, 1);
+    EXPECT_GT(DescribeCopy(0).delta_end_lsn(), 0);
+    EXPECT_EQ(DescribeCopy(0).base_lsn(), 0);
+    WaitUntilMaterialized(0);
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
+TEST_F(DeltaFilesTest, NodeWithoutDiskSpaceForALongSnapshotReportsThat) {
+  RunTest([&] {
+    HoldReadPoint(true);
+    CommitDeltas();
+    const auto get_held_percent = [&] {
+      Sleep(500ms);
+      CommitChunks(kVoters, 1);
+      return GetLastReply(0).held_percent();
+    };
+    EXPECT_LT(get_held_percent(), 10);
+    simulation::DiskOptions& disk = GetDisk().GetOptions();
+    disk.foreign_bytes = disk.capacity_bytes - 2 * GetOptions().disk_reserve_bytes;
+    EXPECT_EQ(get_held_percent(), kMaxHeldPercent);
   });
 }
 
