@@ -34,8 +34,8 @@ class Accounts:
         self.balances = [0] * ROW_COUNT
         self.random = random.Random(1)
         with cluster.open_connection() as connection:
-            connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, padding text)")
-            with connection.cursor().copy("COPY accounts FROM STDIN") as copy:
+            connection.execute("CREATE TABLE wallets (id int PRIMARY KEY, balance bigint, padding text)")
+            with connection.cursor().copy("COPY wallets FROM STDIN") as copy:
                 for account_id in range(ROW_COUNT):
                     copy.write_row((account_id, 0, "x" * 1800))
         cluster.wait_until_materialized()
@@ -45,7 +45,7 @@ class Accounts:
         with self.cluster.open_connection() as connection:
             for start in range(0, row_count, 50):
                 id_list = ",".join(map(str, account_ids[start:start + 50]))
-                connection.execute(f"UPDATE accounts SET balance = balance + 1 WHERE id IN ({id_list})")
+                connection.execute(f"UPDATE wallets SET balance = balance + 1 WHERE id IN ({id_list})")
         for account_id in account_ids:
             self.balances[account_id] += 1
 
@@ -57,12 +57,12 @@ class Accounts:
 
 
 def read_balances(connection):
-    return [balance for (balance,) in connection.execute("SELECT balance FROM accounts ORDER BY id")]
+    return [balance for (balance,) in connection.execute("SELECT balance FROM wallets ORDER BY id")]
 
 
 def open_snapshot(cluster, server=None):
     connection = cluster.open_connection(server)
-    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM accounts WHERE id = 0")
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM wallets WHERE id = 0")
     return connection
 
 

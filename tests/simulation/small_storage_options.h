@@ -13,6 +13,7 @@ inline StorageOptions CreateSmallStorageOptions() {
   options.max_acknowledgement_delay = 50ms;
   options.min_wal_file_bytes = size_t{32} << 10;
   options.max_wal_file_bytes = size_t{128} << 10;
+  options.max_delta_bytes = size_t{32} << 10;
   options.max_recycled_wal_files = 2;
   options.wal_fill_bytes_per_second = uint64_t{256} << 10;
   options.max_wal_group_bytes = size_t{32} << 10;

@@ -328,7 +328,7 @@ TEST(KnownIssueTest, DISABLED_PausedReplicaCannotReadDeliveredPosition) {
         error_count += !status.ok();
       });
       replica.GetMachine().Pause();
-      for (const TimePoint end_time = GetTime() + (exceeds_grace_period ? 10s : 1s); GetTime() < end_time;) {
+      for (const TimePoint end_time = GetTime() + (exceeds_grace_period ? 25s : 10s); GetTime() < end_time;) {
         RedoTransaction transaction = CreateTransaction(scenario, 4);
         PageEngine::AddPage(kMarkerPage, "a", transaction);
         EXPECT_EQ(engines[0].Commit(transaction, 10s), absl::OkStatus());

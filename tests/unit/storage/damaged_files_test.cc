@@ -309,7 +309,24 @@ TEST_F(DamagedFilesTest, DamagedManifestIsWrittenAgain) {
   });
 }
 
+TEST_F(DamagedFilesTest, HeldChunksLeaveADamagedWalFileForADeltaFile) {
+  GetOptions().max_redo_age = 1h;
+  RunTest([&] {
+    incarnation_ = GetNodeStatus(0).incarnation();
+    HoldReadPoint(true);
+    CommitChunks(kVoters, 1, /*record_count=*/1);
+    const WalPosition position = GetWalPosition();
+    CommitChunks(kVoters, 1, /*record_count=*/1);
+    CorruptGroupBefore(position);
+    Sleep(20s);
+    EXPECT_THAT(ListFiles(0, GetWalFileName(GetWalFile(position))), testing::IsEmpty());
+    ExpectCopyOpensWithoutPeers();
+  });
+}
+
 TEST_F(DamagedFilesTest, WalFileWithDamagedChunksIsDeletedOnceTheyAreMaterialized) {
+  // As on a node that is short of disk space.
+  GetOptions().max_delta_file_count = 0;
   GetOptions().max_redo_age = 1h;
   RunTest([&] {
     incarnation_ = GetNodeStatus(0).incarnation();
