@@ -78,8 +78,8 @@ TEST(ForwarderTest, WriterSendsTheLogToOneReplicaAndEachOtherSiteReceivesItOnce)
 
         const pb::ServerStatus before = scenario.GetOperator().FetchServerStatus(writer).value();
         // Otherwise the clients may all sleep, and one commit that straddles the start decides the ratio.
-        scenario.GetWorkload().SkipReadDelays(100ms);
-        scenario.RunLoad(100ms);
+        scenario.GetWorkload().SkipReadDelays(500ms);
+        scenario.RunLoad(500ms);
         const pb::ServerStatus after = scenario.GetOperator().FetchServerStatus(writer).value();
         const auto replica_bytes = static_cast<double>(after.replica_bytes_sent() - before.replica_bytes_sent());
         const auto storage_bytes = static_cast<double>(after.redo_bytes_sent() - before.redo_bytes_sent());
