@@ -1,5 +1,5 @@
 // Drives one storage node's WAL, page store and read path on a real disk, without a network. It updates and reads
-// uniformly chosen rows at fixed rates, and checks every read. journal/decisions/materialization.md has the results.
+// uniformly chosen rows at fixed rates, and checks every read. journal/decisions/delta_files.md has the results.
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -30,16 +30,20 @@ constexpr size_t kHotPageDivisor = 1000;
 constexpr Duration kTickPeriod = 1ms;
 constexpr Epoch kEpoch = 1;
 constexpr double kMegabyte = 1e6;
+// A node with 400 GB of pages, and the default `redo_memory` of a machine with 64 GiB.
+constexpr double kFullNodePageCount = 52e6;
+constexpr double kFullNodeRedoBytes = uint64_t{16} << 30;
 
 struct BenchmarkOptions {
   std::filesystem::path directory = std::filesystem::temp_directory_path();
   size_t page_count = 1'000'000;
-  size_t copy_count = 8;
+  size_t copy_count = 40;
   size_t random_row_bytes = kRowBytes;
   double record_rate = 11'750;
   double read_rate = 5'700;
-  double max_redo_age_seconds = 3.5;
-  size_t redo_mebibytes = 1024;
+  // With 0, these two are scaled from those of a full node.
+  double max_redo_age_seconds = 0;
+  size_t redo_mebibytes = 0;
   size_t update_bytes = sizeof(Lsn);
   double hot_share = 0;
   bool uses_deltas = true;
@@ -100,8 +104,11 @@ pb::Manifest FormatDirectory(Environment& environment, const StorageOptions& opt
 
 StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
   StorageOptions storage;
-  storage.max_redo_age = std::chrono::duration_cast<Duration>(options.max_redo_age_seconds * 1s);
-  storage.redo_memory_bytes = options.redo_mebibytes << 20;
+  const double scale = static_cast<double>(options.page_count) / kFullNodePageCount;
+  storage.max_redo_age = std::chrono::duration_cast<Duration>(
+      options.max_redo_age_seconds > 0 ? options.max_redo_age_seconds * 1s : scale * storage.max_redo_age);
+  storage.redo_memory_bytes =
+      options.redo_mebibytes > 0 ? options.redo_mebibytes << 20 : static_cast<size_t>(scale * kFullNodeRedoBytes);
   if (!options.uses_deltas) storage.max_delta_file_count = 0;
   // A count for each `max_redo_age`, so it is scaled with that.
   storage.min_deferred_page_count =
@@ -340,7 +347,7 @@ class NodeBenchmark {
 
 int RunCommand(int argc, char** argv) {
   BenchmarkOptions options;
-  CLI::App app("Measures one storage node whose page writes carry about one record each, and prints CSV");
+  CLI::App app("Measures one storage node under sparse updates, and prints CSV");
   app.option_defaults()->always_capture_default();
   app.add_option("--directory", options.directory, "Parent of the temporary files, which take 14 kB for each page")
       ->check(CLI::ExistingDirectory);
@@ -350,9 +357,10 @@ int RunCommand(int argc, char** argv) {
       ->check(CLI::Range(size_t{0}, kRowBytes));
   app.add_option("--record-rate", options.record_rate, "Updates/s")->check(CLI::PositiveNumber);
   app.add_option("--read-rate", options.read_rate, "Cell reads/s")->check(CLI::Range(0, 250'000));
-  app.add_option("--max-redo-age", options.max_redo_age_seconds, "Seconds. Scale it down with --pages")
+  app.add_option("--max-redo-age", options.max_redo_age_seconds,
+                 "Seconds. By default 60, scaled from 400 GB to --pages")
       ->check(CLI::PositiveNumber);
-  app.add_option("--redo-memory", options.redo_mebibytes, "In MiB. Scale it down with --pages")
+  app.add_option("--redo-memory", options.redo_mebibytes, "In MiB. By default 16 GiB, scaled likewise")
       ->check(CLI::Range(1, 16384));
   app.add_option("--update-bytes", options.update_bytes,
                  "What an update writes. With 32, a record is as large as the ledger's")

@@ -6,7 +6,7 @@
 
 **Cause.** The writer ignores the oldest snapshot of a replica that has not reported for 3 s, and the minimum read point never falls.
 
-**Not fixed. Tried, in 2b73126 and again in 65dc7f7:** a silent replica's last report counted for `max_snapshot_age`, unless its address refused
+**Tried, in 2b73126 and again in 65dc7f7:** a silent replica's last report counted for `max_snapshot_age`, unless its address refused
 connections. The script passed. But storage then held redo for 60 s in every silent site outage. The first time,
 [that refused writes](silent_replica_fills_disks_and_refuses_writes.md) on nearly full disks. The second time, held redo was given up before such a
 refusal, but an independent, model-run test found three more faults:
@@ -17,4 +17,7 @@ refusal, but an independent, model-run test found three more faults:
 
 Those are worse than a read's 72000, so the change is undone.
 
-**Test.** The script of this name in `tests/cases/replicas` is expected to fail.
+**Fix.** With [delta files](../decisions/delta_files.md), a silent replica's last report counts for 15 s, and only while every node reports that
+it has the memory and disk space for a long snapshot. Otherwise it counts for 3 s as before.
+
+**Test.** The script of this name in `tests/cases/replicas`, now with a pause of 10 s, and the two cases above.

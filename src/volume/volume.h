@@ -43,7 +43,7 @@ class VolumeListener {
   // one segment are in LSN order; records of different segments are in any order. Pages can already be read at
   // `position`. The views are valid until the call returns.
   //
-  // Known issue: after the writer has had no report from this replica for VolumeOptions::replica_grace_period, the
+  // Known issue: after the writer has had no report from this replica for VolumeOptions::silent_replica_timeout, the
   // positions of this call and of HandleAttachment can be expired snapshots until the replica has caught up. The
   // records are still complete. See ReadPage for OutOfRange.
   virtual void HandleRedo(std::span<const RedoRecord> records, Lsn position) = 0;

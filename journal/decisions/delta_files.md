@@ -1,0 +1,50 @@
+# Delta files and long snapshots
+
+## Problem
+
+In a volume a hundred times its cache, nearly every record changes a cold page, and the WAL could be freed only by writing that page.
+`node_benchmark` showed 1.6 page writes for a record of 65 bytes: 153 MB/s on one node, or 13 TB a day. For the same reason a snapshot
+pinned the padded WAL, and expired after 60 s.
+
+## Options
+
+The figures are simulated, for a node with 400 GB at 11,750 records/s.
+
+| Policy | Writes for each record | Redo memory | Disk use |
+|---|---|---|---|
+| Every changed page each minute | 1.67 | 0.02 GB | 1.5 |
+| The same, with twice the dead images | 1.23 | 0.02 GB | 2.0 |
+| `max_redo_age` of 1 h, and a WAL of 15 GB or more | 0.82 | 1.4 GB | 1.5 |
+| Delta files; only pages with four records | 0.32 | 5.1 GB | 1.5, scattered |
+| **Delta files; a whole copy at a time** | 0.33, or 0.17 | 5.0, or 10.1 GB | 1.0, in order |
+
+## Choices
+
+- **LSN order, not page order.** The plan was to sort each file by page. But a copy has hundreds of files, so a miss cannot afford to read
+  them, and the records stay in memory anyway. Every remaining use wants LSN order: a start appends the records to the index without sorting,
+  and a peer needs a suffix. The files reuse the chunk encoding.
+- **Only a start needs a delta file.** A peer's request and the repair of a damaged file are both encoded from memory. So one checksum for
+  the whole file, in the manifest, is enough. A file that is damaged at a start fails its copy, as a page file's index does.
+- **Dense redo skips the delta file.** Otherwise a bulk load would be written three times instead of twice.
+- **A hot page is stored once in 256 records,** without raising the page base. The page's version says when, so the index needs no counter.
+  Initialized pages are stored too, which frees a dropped table's space without waiting for hours.
+- **Flushes have a fiber of their own,** since one materialization of a 10 GB copy takes minutes.
+- **A node that is short of disk space writes no delta files.** Its rules are therefore those that the disk cases already test.
+- **An idle node materializes everything.** It then has no backlog, as before, and restarts at once.
+- **The default `redo_memory` may reach 16 GiB.** Writes are inversely proportional to it.
+
+## Long snapshots
+
+Held redo goes to delta files, but stays in memory. So a snapshot of over 60 s may hold 70% of the redo memory, which is below the 75% at which
+its release would delay commits. An hour at 11,750 records/s is 2.7 GB. A node without the disk space for it makes the limit 60 s, as it was.
+An old read of a hot page would walk back through an hour of records on the main loop, so every 256th record of a page is a checkpoint.
+
+Not built: held redo that leaves memory. A small cluster at 300,000 records/s for each node fills 16 GiB in ten minutes. The better design for that
+is to materialize at the snapshot's LSN and pin those page files, which needs the writer to name its snapshots to the nodes.
+
+## What failed
+
+- Dense redo first went to a delta file as well once its materialization was three times late. An overloaded node is always late, so loading 1.5 GB
+  wrote 1.1 GB of deltas too. That rule now applies only while some copy has a long job.
+- With files of 2 MiB and a disk reserve of that order, no step of materialization fitted, and a full node stayed full. Files must be no larger than the
+  smallest WAL files, which the tests' small options had not followed.
