@@ -105,8 +105,9 @@ pb::Manifest FormatDirectory(Environment& environment, const StorageOptions& opt
 StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
   StorageOptions storage;
   const double scale = static_cast<double>(options.page_count) / kFullNodePageCount;
-  storage.max_redo_age = std::chrono::duration_cast<Duration>(
-      options.max_redo_age_seconds > 0 ? options.max_redo_age_seconds * 1s : scale * storage.max_redo_age);
+  const double age_seconds =
+      options.max_redo_age_seconds > 0 ? options.max_redo_age_seconds : scale * (storage.max_redo_age / 1.0s);
+  storage.max_redo_age = std::chrono::duration_cast<Duration>(age_seconds * 1s);
   storage.redo_memory_bytes =
       options.redo_mebibytes > 0 ? options.redo_mebibytes << 20 : static_cast<size_t>(scale * kFullNodeRedoBytes);
   if (!options.uses_deltas) storage.max_delta_file_count = 0;

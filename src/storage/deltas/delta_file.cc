@@ -54,7 +54,7 @@ absl::StatusOr<pb::DeltaFileRecord> WriteDeltaFile(Environment& environment, con
 
   Disk& disk = environment.GetDisk();
   const std::string name = GetDeltaFileName(copy_id, number);
-  const absl::Status status =
+  absl::Status status =
       WriteBlocks(disk, name, {buffer.data(), buffer.size()}, RoundDownToBlock(options.background_write_bytes));
   if (!IsResourceShortage(status)) {
     ExitOnDiskError(environment, status, name);
