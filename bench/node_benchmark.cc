@@ -128,7 +128,7 @@ class NodeBenchmark {
         indexer_(store_, storage_options_),
         background_loop_(environment.CreateEventLoop("materializer")),
         materializer_(store_, cache_, storage_options_, background_loop_),
-        delta_writer_(store_, background_loop_),
+        delta_writer_(store_, background_loop_, [] { return true; }),
         executor_(store_, cache_),
         builders_(options.copy_count),
         pages_(options.page_count) {

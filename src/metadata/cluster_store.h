@@ -114,6 +114,10 @@ class ClusterStore {
   // Writes `answer`, if the request is still at `switchover_revision`.
   absl::Status AnswerSwitchover(const pb::SwitchoverRequest& answer, Revision switchover_revision, TimePoint deadline);
   absl::StatusOr<pb::SwitchoverRequest> ReadSwitchover(TimePoint deadline);
+  // For operators. Replaces any earlier consent.
+  absl::Status SaveDataLossConsent(const pb::DataLossConsent& consent, TimePoint deadline);
+  // Its `opened_epoch` is 0 if there is none.
+  absl::StatusOr<pb::DataLossConsent> ReadDataLossConsent(TimePoint deadline);
 
   absl::StatusOr<NodeRegistration> ReadNodeRegistration(const std::string& node, TimePoint deadline);
   // On every start of a storage node. Keeps `is_draining`. It always writes, so a NodeView with at least the returned
@@ -154,6 +158,8 @@ class ClusterStore {
   absl::Status SetNodeDraining(const std::string& node, bool is_draining, TimePoint deadline);
   // Makes the node's copies lost until it next registers.
   absl::Status DeclareNodeLost(const std::string& node, TimePoint deadline);
+  // Gives up the commits that the damaged WAL tail of the running node may have held.
+  absl::Status AcceptWalDamage(const std::string& node, TimePoint deadline);
   // FailedPrecondition while a membership names the node. The node cannot register again until ReadmitNode.
   absl::Status RemoveNode(const std::string& node, TimePoint deadline);
   // NotFound unless the node has been removed.
@@ -165,11 +171,16 @@ class ClusterStore {
   // Returns the controller record's new revision.
   absl::StatusOr<Revision> ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline);
 
+  // Includes a tombstone, so the result is empty only in a new cluster.
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
+  // For controllers, which may not read users. Does nothing if kInitialUserName exists or has been removed.
+  absl::Status CreateInitialUser(const std::string& scram_verifier, TimePoint deadline);
   // AlreadyExists if there is a user of that name.
   absl::Status CreateUser(const pb::User& user, TimePoint deadline);
-  // Creates the user or replaces it.
+  // Replaces the user with the same name and id. NotFound if there is none.
   absl::Status SaveUser(const pb::User& user, TimePoint deadline);
+  // NotFound if there is no user of that name.
+  absl::Status RemoveUser(const std::string& name, TimePoint deadline);
 
  private:
   // What the last ReadNodeView found, so that the next one usually takes one transaction.
@@ -191,6 +202,9 @@ class ClusterStore {
   // since `edit` saw it. Retries otherwise.
   absl::StatusOr<Revision> UpdateNode(const std::string& node, TimePoint deadline,
                                       absl::FunctionRef<absl::Status(NodeRegistration&, KeyValueTransaction&)> edit);
+  // Stores the user as `edit` leaves it, provided it is unchanged since `edit` saw it. Retries otherwise.
+  absl::Status UpdateUser(const std::string& name, TimePoint deadline,
+                          absl::FunctionRef<absl::Status(std::optional<pb::User>&)> edit);
   absl::Status ReadPeers(const std::string& node, NodeViewCache& cache, NodeView& view, TimePoint deadline);
 
   KeyValueStore& store_;

@@ -13,6 +13,7 @@
 #include "storage/repair/page_shrinker.h"
 #include "storage/repair/scrubber.h"
 #include "storage/service/append_receiver.h"
+#include "storage/service/copy_exchange.h"
 #include "storage/service/leadership_service.h"
 #include "storage/service/peer_service.h"
 #include "storage/service/volume_service.h"
@@ -34,7 +35,7 @@ class StorageNode::Components {
         indexer_(*store_, options),
         page_cache_(options.page_cache_bytes, std::move(is_memory_low)),
         materializer_(*store_, page_cache_, options, background_loop_),
-        delta_writer_(*store_, background_loop_),
+        delta_writer_(*store_, background_loop_, [this] { return leadership_service_.HasAppendStream(); }),
         transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, delta_writer_, materializer_, background_loop_),
         scrubber_(*store_, options, peers_),
@@ -46,7 +47,7 @@ class StorageNode::Components {
                         retired_files_),
         peer_service_(*store_, memberships_, page_throttle_, delta_writer_) {}
 
-  absl::Status Start(const metadata::NodeView& view) {
+  absl::Status Start(const metadata::NodeView& view, const Extension& extension) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
     HEXAD_RETURN_IF_ERROR(retired_files_.Start());
     store_->Start();
@@ -67,6 +68,7 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
+    if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       const auto tracked_stream = leadership_service_.TrackAppendStream();
       return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
@@ -150,6 +152,7 @@ class StorageNode::Components {
   VolumeService volume_service_;
   PeerService peer_service_;
   LeadershipService leadership_service_{*store_};
+  CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
   RpcServer server_;
 };
 
@@ -166,7 +169,7 @@ absl::Status StorageNode::Start() {
   HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
   components_ =
       std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store), is_memory_low_);
-  return components_->Start(registered.view);
+  return components_->Start(registered.view, extension_);
 }
 
 void StorageNode::Shutdown() {

@@ -16,6 +16,7 @@
 #include "volume/failover/writer_term.h"
 #include "volume/reader/batch_reader.h"
 #include "volume/reader/page_reader.h"
+#include "volume/replica/log_service.h"
 #include "volume/replica/redo_follower.h"
 #include "volume/volume_metrics.h"
 
@@ -84,7 +85,7 @@ class ClusterVolume final : public Volume {
     return {view->volume->pages_per_segment(), view->volume->stripe_width()};
   }
 
-  [[nodiscard]] Lsn GetDurableLsn() const override { return state_.durable_lsn.GetLsn(); }
+  [[nodiscard]] Lsn GetDurableLsn() const override { return state_.commit_lsn.GetLsn(); }
 
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
     HEXAD_RETURN_IF_ERROR(WaitForPosition(lsn, deadline));
@@ -149,8 +150,6 @@ class ClusterVolume final : public Volume {
     return range.ok() ? range->first : RecordRefusal(range.status());
   }
 
-  [[nodiscard]] bool HasLease() const override { return FindLogWriter() != nullptr && FindTerm()->MayReadByLease(); }
-
   absl::Status ConfirmLeadership(TimePoint deadline) override {
     return FindLogWriter() == nullptr ? MakeRoleError() : FindTerm()->ConfirmLeadership(deadline);
   }
@@ -196,7 +195,7 @@ class ClusterVolume final : public Volume {
       return latest_refusal_;
     }
     HEXAD_RETURN_IF_ERROR(CheckStarted());
-    return state_.durable_lsn.WaitFor(lsn, deadline);
+    return state_.commit_lsn.WaitFor(lsn, deadline);
   }
 
   absl::Status CheckPageExists(PageId page_id, TimePoint deadline) {
@@ -291,6 +290,14 @@ class ClusterVolume final : public Volume {
         [this](const pb::OpenForwardedStream& request, Channel& channel) {
           return follower_->ForwardRedo(request, channel);
         });
+    AddLogServiceHandlers(
+        rpc_server_, backlog_,
+        {.is_attached_replica = [this] { return follower_->IsAttached(); },
+         .is_writer = [this] { return FindLogWriter() != nullptr && FindTerm()->IsServing(); },
+         .append_empty_commit = [this] { FindTerm()->AppendEmptyCommit(); },
+         .get_durable_lsn = [this] { return GetDurableLsn(); },
+         // The positions rise before the durable LSN does, and a braced list is evaluated in order.
+         .get_segment_lsns = [this] { return std::pair{GetDurableLsn(), state_.segment_positions.ListPositions()}; }});
     if (peer_service_ != nullptr) peer_service_->AddHandlers(rpc_server_, [this] { return GetServerView(); });
     const VolumeOptions& options = state_.options;
     const std::string& address = options.listen_address.empty() ? options.peer_address : options.listen_address;
@@ -343,7 +350,7 @@ class ClusterVolume final : public Volume {
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
-  RedoBacklog backlog_{state_.durable_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
+  RedoBacklog backlog_{state_.commit_lsn, state_.options.replica_backlog_bytes, state_.options.heartbeat_period};
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.
   std::optional<WriterTerm> term_;

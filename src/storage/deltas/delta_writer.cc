@@ -57,6 +57,7 @@ bool DeltaWriter::IsDue(const DeltaPolicy& policy, const SegmentCopy& copy, doub
   const Lsn limit = GetFlushLimit(copy);
   if (limit <= chain.GetBase()) return false;
   const bool is_held = store_.GetEpochs().GetMaterializableLsn(copy) <= chain.GetBase();
+  if (is_held && !has_writer_()) return false;
   const bool is_preferred = is_held || policy.PrefersDeltas(copy);
   if (!is_preferred && !policy.HasLongJobs()) return false;
   if (!is_preferred) ratio *= kOverdueFactor;
@@ -89,6 +90,7 @@ void DeltaWriter::FlushDueCopies() {
     // once it is due itself.
     const Lsn materializable_lsn = store_.GetEpochs().GetMaterializableLsn(copy);
     const bool is_held = materializable_lsn <= copy.chain.GetBase();
+    if (is_held && !IsDue(DeltaPolicy(store_), copy, kNearlyDueRatio)) return;
     round[index].files =
         WriteRecords(copy, std::min(GetFlushLimit(copy), is_held ? Lsn::GetMax() : materializable_lsn));
     if (is_held && !round[index].files.empty()) RecordProbe("storage.held_redo_flushed");

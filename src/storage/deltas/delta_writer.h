@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -15,7 +16,10 @@ namespace hexad::storage {
 // It flushes all copies that are nearly due in one round, so one manifest frees the WAL files that they share.
 class DeltaWriter {
  public:
-  DeltaWriter(CopyStore& store, EventLoop& background_loop) : store_(store), background_loop_(background_loop) {}
+  // Held redo is flushed only while `has_writer` returns true. The redo of a volume that cannot be opened must stay in
+  // the WAL, from which `hexad recover` can open a prefix of it.
+  DeltaWriter(CopyStore& store, EventLoop& background_loop, std::function<bool()> has_writer)
+      : store_(store), background_loop_(background_loop), has_writer_(std::move(has_writer)) {}
 
   void Start();
 
@@ -44,6 +48,7 @@ class DeltaWriter {
 
   CopyStore& store_;
   EventLoop& background_loop_;
+  const std::function<bool()> has_writer_;
   uint64_t written_bytes_ = 0;
 };
 

@@ -16,7 +16,7 @@ add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 
   hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame
   storage.delta_fetched storage.delta_unreadable storage.deltas_materialized storage.held_redo_flushed)
 add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2
-  --require-probes beyond.lost_suffix beyond.stopped)
+  --require-probes beyond.lost_suffix beyond.stopped recovery.accepted_data_loss)
 add_test(NAME Simulation.UnreachedProbeFails
   COMMAND hexad_simulate --fault-model beyond --max-extra-seeds 1 --require-probes no.such_probe)
 set_tests_properties(Simulation.UnreachedProbeFails PROPERTIES
@@ -33,6 +33,8 @@ hexad_add_test(simulated_cluster_test
           disk_faults_test.cc engine_name_test.cc slow_link_test.cc torn_log_test.cc
           commit_progress_test.cc forwarding_test.cc latency_test.cc cache_survival_test.cc leadership_test.cc storm_test.cc
           claim_delay_test.cc
+          damaged_tail_test.cc
+          data_loss_test.cc
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
@@ -50,7 +52,7 @@ set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PR
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
 hexad_add_known_issues(simulated_cluster_test CrashLoopRestartsMoveInSiteOutage)
 hexad_add_known_issues(simulated_cluster_test
-  CommitLargerThanRedoMemoryDelaysOthers DeclareLostLosesCommitWithDamagedWalGroups FailoverExpiresSnapshotOfLateReplica
+  CommitLargerThanRedoMemoryDelaysOthers FailoverExpiresSnapshotOfLateReplica
   LargeCommitOnSlowLinksDeposesWriter
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController

@@ -110,6 +110,23 @@ void ClusterOperator::DeclareLost(const Machines& nodes) {
   }
 }
 
+std::optional<pb::DataLoss> ClusterOperator::FindDataLoss() {
+  for (const Machine* server : cluster_.GetServers()) {
+    const absl::StatusOr<pb::ServerStatus> status = FetchServerStatus(*server);
+    if (status.ok() && status->has_data_loss()) return status->data_loss();
+  }
+  return std::nullopt;
+}
+
+void ClusterOperator::AcceptDataLoss(const pb::DataLoss& loss) {
+  spdlog::warn("operator: accepting the loss of the commits after LSN {}", Lsn::FromValue(loss.intact_lsn()));
+  pb::DataLossConsent consent;
+  consent.set_opened_epoch(loss.opened_epoch());
+  consent.set_intact_lsn(loss.intact_lsn());
+  const absl::Status status = cluster_.GetStore().SaveDataLossConsent(consent, kNoDeadline);
+  HEXAD_CHECK(status.ok(), "saving the consent: {}", GetMessage(status));
+}
+
 bool ClusterOperator::IsWaitingForUnverifiedCopies() {
   const NodeStatuses statuses = FetchNodeStatuses();
   return std::ranges::any_of(cluster_.ReadVolume().memberships, [&](const pb::Membership& membership) {
@@ -119,6 +136,24 @@ bool ClusterOperator::IsWaitingForUnverifiedCopies() {
       return status != nullptr && status->state() == pb::COPY_READY;
     }));
   });
+}
+
+void ClusterOperator::AcceptWalDamage() {
+  const metadata::VolumeView view = cluster_.ReadVolume();
+  // A node that was declared lost and has started again is about to register.
+  if (std::ranges::any_of(view.nodes, [&](const pb::NodeRecord& node) {
+        return node.is_declared_lost() && cluster_.GetMachine(node.name()).IsRunning();
+      })) {
+    return;
+  }
+  for (const Machine* controller : cluster_.GetControllers()) {
+    const pb::ClusterStatus status =
+        Call<pb::ClusterStatus>(*controller, pb::ClusterStatusRequest(), kStatusTimeout).value_or(pb::ClusterStatus());
+    for (const std::string& node : status.read_quorum_wait().damaged_nodes()) {
+      RecordProbe("operator.accept_wal_damage");
+      HEXAD_CHECK(cluster_.GetStore().AcceptWalDamage(node, kNoDeadline).ok());
+    }
+  }
 }
 
 absl::Status ClusterOperator::CheckRedundancy() {
@@ -234,6 +269,7 @@ void ClusterOperator::RequireCondition(const std::function<absl::Status()>& chec
       if (!destroyed_nodes_.empty() && IsWaitingForUnverifiedCopies()) {
         DeclareLost(std::exchange(destroyed_nodes_, {}));
       }
+      if (cluster_.GetSimulator().GetProbeCount("storage.damaged_tail") > 0) AcceptWalDamage();
       if (intervene) {
         intervene();
       }

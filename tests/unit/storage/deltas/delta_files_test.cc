@@ -3,6 +3,7 @@
 #include "protocol/held_redo.h"
 #include "storage/copy/manifest.h"
 #include "storage/deltas/delta_file.h"
+#include "storage/disk_check.h"
 #include "storage/peer.pb.h"
 #include "storage/wal/wal_format.h"
 #include "unit/storage/test_cluster.h"
@@ -180,6 +181,22 @@ TEST_F(DeltaFilesTest, HeldRedoLeavesTheWalAndOldVersionsStayReadable) {
   });
 }
 
+TEST_F(DeltaFilesTest, FenceReportsTheDeltaEndAndHeldRedoStaysInTheWalWithoutAWriter) {
+  RunTest([&] {
+    HoldReadPoint(true);
+    CommitDeltas();
+    const Lsn delta_end = GetModel().GetTail();
+    CommitChunks(kVoters, 3);
+    RestartAlone();
+    Sleep(10s);
+    pb::FenceRequest request;
+    *request.mutable_volume_epoch() = GetVolumeEpoch();
+    const pb::FenceReply reply = Call<pb::FenceReply>(0, request).value();
+    EXPECT_GT(reply.durable_lsn(), delta_end.GetValue());
+    EXPECT_EQ(reply.min_read_point(), delta_end.GetValue());
+  });
+}
+
 TEST_F(DeltaFilesTest, ReturningNodeFetchesDeltasAndNoPages) {
   RunTest([&] {
     CommitDeltas();
@@ -326,6 +343,10 @@ TEST_P(DamagedDeltaTest, VerificationNamesTheFileAndThenPasses) {
     CommitDeltas();
     ASSERT_EQ(CheckFiles(), "");
     const std::string name = DamageFile();
+    RunOnLoop(GetMachine(0).GetMainLoop(), [&] {
+      EXPECT_THAT(CheckDisk(GetMachine(0).GetEnvironment(), GetOptions())->damage_descriptions,
+                  testing::ElementsAre(HasSubstr(name)));
+    });
     EXPECT_THAT(CheckFiles(), HasSubstr(name));
     Sleep(1s);
     EXPECT_EQ(CheckFiles(), "");
