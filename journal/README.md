@@ -10,6 +10,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [What a certificate permits](decisions/authorization.md)
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
+- [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)
 - [A lower bound for recovery, and consent to a loss](decisions/commit_lsn_in_etcd.md)
 - [The commit path](decisions/commit_path.md)
@@ -22,14 +23,18 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [etcd members with old disks](decisions/etcd_members.md)
 - [Testing the whole fault model](decisions/fault_model_testing.md)
 - [Holding client output until it is durable](decisions/held_output.md)
+- [Index builds of any size, beside writers](decisions/index_builds.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
+- [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
+- [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
 - [A storage node's reads](decisions/node_reads.md)
 - [Old disks](decisions/old_disks.md)
 - [Overload that feeds itself, and what clients can hold](decisions/overload.md)
+- [Sequences](decisions/sequences.md)
 - [An overloaded node that the quorum suddenly needs](decisions/overloaded_node.md)
 - [The page store](decisions/page_store.md)
 - [One round of reads for each data dependency](decisions/read_rounds.md)
@@ -45,6 +50,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A site down while nodes stall](decisions/site_outage.md)
 - [Recovery and catching up on slow links](decisions/slow_links.md)
 - [Parsing and executing SQL](decisions/sql_execution.md)
+- [Joins, grouping and subqueries beside the single-table plans](decisions/query_executor.md)
+- [A pg_catalog that is generated from the schema](decisions/system_catalog.md)
 - [Reacting to a fault at 600 nodes](decisions/storms.md)
 - [The time that scripts/test takes](decisions/test_time.md)
 - [A torn log, diverged copies and foreign engines](decisions/torn_log.md)
@@ -245,11 +252,13 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A commit under an exclusive table lock was invisible to the next lock holder](bugs/table_lock_holder_commit_is_invisible.md)
 - [A shared parse tree kept another query's timestamp precision](bugs/timestamp_precision_from_cached_statement.md)
 - [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
+- [`DATE $1` was accepted](bugs/typed_parameter_syntax_is_accepted.md)
 - [Eight rare statements differed from PostgreSQL](bugs/unlisted_sql_differences.md)
 - [Other tables' schema changes hung a large statement and its thread](bugs/unrelated_schema_changes_hang_large_statement.md)
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
+- [The system views and error fields gave wrong metadata](bugs/wrong_metadata.md)
 
 ### Status and verification
 

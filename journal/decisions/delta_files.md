@@ -33,6 +33,24 @@ The figures are simulated, for a node with 400 GB at 11,750 records/s.
 - **An idle node materializes everything.** It then has no backlog, as before, and restarts at once.
 - **The default `redo_memory` may reach 16 GiB.** Writes are inversely proportional to it.
 
+## Measurements
+
+`node_benchmark --pages 100000 --copies 8 --max-redo-age 0.35 --duration 90 --report 30`, on a quiet 32-core machine, alternating with 9943ee9. The figures are
+the last minute of three runs each. The redo memory is scaled from 16 GiB. The new runs add `--update-bytes 32`, so their records take 64 bytes and not 40.
+
+| | 9943ee9 | Delta files |
+|---|---|---|
+| Page writes for each record | 1.64 to 1.66 | 0.25 |
+| Written with the WAL, and read, in MB/s | 154 to 156, and 220 to 222 | 27, and 69 |
+| Peak disk use, as a multiple of the live pages | 1.84 to 1.87 | 1.27 to 1.30 |
+| Read p99, in ms | 3.2 to 4.0 | 1.1 to 1.4 |
+| Commit p99, in ms | 4.0 to 5.1 | 1.4 to 1.8 |
+| CPU for each record in the main loop, in µs | 21 to 22 | 21 to 24 |
+| The same in other threads | 29 to 34 | 6.5 to 7.6 |
+
+CPU falls by 43%, not by half: the main loop, which also generates and checks the load here, is unchanged. With 40 copies and 200,000 pages, as many
+copies as a full node has, one run on a busy machine gave 0.22 writes, 23 MB/s and a disk use of 1.13. That is 4.7 records for each page, so 8 GiB would give about 0.43.
+
 ## Long snapshots
 
 Held redo goes to delta files, but stays in memory. So a snapshot of over 60 s may hold 70% of the redo memory, which is below the 75% at which
@@ -46,5 +64,7 @@ is to materialize at the snapshot's LSN and pin those page files, which needs th
 
 - Dense redo first went to a delta file as well once its materialization was three times late. An overloaded node is always late, so loading 1.5 GB
   wrote 1.1 GB of deltas too. That rule now applies only while some copy has a long job.
+- Held redo was first flushed by age alone. A volume that cannot be opened would then move all of its redo out of the WAL within two minutes,
+  after which no prefix of the log could be recovered. It is now flushed only while a writer is connected.
 - With files of 2 MiB and a disk reserve of that order, no step of materialization fitted, and a full node stayed full. Files must be no larger than the
   smallest WAL files, which the tests' small options had not followed.

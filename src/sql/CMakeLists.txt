@@ -1,24 +1,93 @@
 find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
+pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 
 hexad_add_library(sql
   SOURCES
     access/access_path.cc
+    access/index_matching.cc
     access/row_requester.cc
     access/table_codec.cc
     access/table_scanner.cc
     access/table_writer.cc
     access/table_writer_requests.cc
+    binder/from_binder.cc
+    binder/grouping_binder.cc
+    binder/query_binder.cc
+    binder/set_binder.cc
+    binder/subquery_binder.cc
+    binder/window_binder.cc
+    binder/write_binder.cc
     catalog/catalog.cc
-    catalog/system_views.cc
+    catalog/catalog_entry.cc
+    catalog/names.cc
+    catalog/object_resolver.cc
+    catalog/sequence_state.cc
     catalog/table.cc
+    catalog/type_names.cc
     copy_format.cc
+    ddl/alter_table.cc
+    ddl/bulk_copy.cc
+    ddl/concurrent_index_build.cc
+    ddl/constraints.cc
+    ddl/create_index.cc
+    ddl/create_table.cc
+    ddl/dependencies.cc
+    ddl/drop.cc
+    ddl/enum_types.cc
+    ddl/lock_table.cc
+    ddl/object_properties.cc
+    ddl/schema_change.cc
+    ddl/schemas.cc
+    ddl/sequences.cc
+    ddl/statements.cc
+    ddl/table_builds.cc
+    ddl/table_change.cc
+    executor/aggregate_node.cc
+    executor/aggregator.cc
+    executor/execution.cc
+    executor/join_nodes.cc
+    executor/node.cc
+    executor/query_memory.cc
+    executor/query_plan.cc
+    executor/row_nodes.cc
+    executor/set_nodes.cc
+    executor/sort_nodes.cc
+    executor/source_nodes.cc
+    executor/subquery_evaluator.cc
+    executor/window_node.cc
+    executor/write_nodes.cc
     expression/binder.cc
+    expression/binder_arrays.cc
+    expression/binder_columns.cc
     expression/binder_functions.cc
     expression/binder_operators.cc
     expression/coercion.cc
     expression/deparse.cc
     expression/expression.cc
-    expression/functions.cc
+    expression/scope.cc
+    functions/advisory_lock_functions.cc
+    functions/aggregate_functions.cc
+    functions/array_functions.cc
+    functions/binary_functions.cc
+    functions/catalog_functions.cc
+    functions/datetime_format.cc
+    functions/datetime_functions.cc
+    functions/enum_functions.cc
+    functions/interval_functions.cc
+    functions/json_constructor_functions.cc
+    functions/json_functions.cc
+    functions/math_functions.cc
+    functions/overloads.cc
+    functions/pattern_functions.cc
+    functions/registry.cc
+    functions/sequence_functions.cc
+    functions/session_functions.cc
+    functions/set_functions.cc
+    functions/string_functions.cc
+    functions/syntax_functions.cc
+    optimizer/conditions.cc
+    optimizer/join_planner.cc
+    optimizer/optimizer.cc
     parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc
@@ -31,25 +100,28 @@ hexad_add_library(sql
     session/session_statement.cc
     session/settings.cc
     session/transaction_block.cc
-    statements/alter_table.cc
     statements/copy.cc
     statements/copy_options.cc
-    statements/create_index.cc
-    statements/create_table.cc
+    statements/cursors.cc
     statements/delete.cc
-    statements/drop.cc
     statements/feature_check.cc
     statements/insert.cc
     statements/planner.cc
     statements/row_buffer.cc
-    statements/schema_change.cc
     statements/select.cc
     statements/select_sort_inputs.cc
     statements/select_stream.cc
     statements/session_commands.cc
     statements/update.cc
     statements/write_plan.cc
+    system_catalog/definitions.cc
+    system_catalog/empty_tables.cc
+    system_catalog/relation_tables.cc
+    system_catalog/server_tables.cc
+    system_catalog/standard_views.cc
+    system_catalog/system_table.cc
+    system_catalog/type_tables.cc
   PROTOS catalog.proto
   LIBRARIES hexad_engine absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::strings
-            protobuf::libprotobuf ${PG_QUERY_LIBRARY})
+            OpenSSL::Crypto PkgConfig::RE2 protobuf::libprotobuf ${PG_QUERY_LIBRARY})
 add_subdirectory(types)

@@ -4,19 +4,23 @@ hexad_add_library(volume
     cluster_volume.cc
     engine_check.cc
     metadata_poller.cc
+    tail_index.cc
     topology.cc
     volume_metrics.cc
     watermark.cc
     failover/claim_throttle.cc
     failover/election.cc
+    failover/fenced_copies.cc
     failover/leadership_rounds.cc
     failover/lease_keeper.cc
+    failover/log_tail.cc
     failover/missed_redo.cc
     failover/node_survey.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
     failover/site_silence.cc
     failover/tail_analysis.cc
+    failover/tail_replication.cc
     failover/writer_exit.cc
     failover/writer_term.cc
     reader/batch_reader.cc
@@ -33,10 +37,17 @@ hexad_add_library(volume
     replica/redo_publisher.cc
     writer/append_stream.cc
     writer/availability.cc
+    writer/batch_encoder.cc
+    writer/batch_pacer.cc
+    writer/chunk_replicator.cc
+    writer/data_replicator.cc
+    writer/distributor.cc
     writer/durability_tracker.cc
+    writer/log_replicator.cc
     writer/log_writer.cc
     writer/read_point.cc
     writer/redo_buffer.cc
     writer/relay_group.cc
+    writer/write_admission.cc
   PROTOS replica/log_service.proto
   LIBRARIES hexad_metadata)

@@ -10,12 +10,6 @@
 
 namespace hexad::sql {
 
-struct SortKey {
-  Expression expression;
-  bool is_descending = false;
-  bool are_nulls_first = false;
-};
-
 struct RangeBound {
   Expression value;
   bool is_inclusive = false;
@@ -26,6 +20,8 @@ struct AccessPath {
   const Index* index = nullptr;
   // The allowed values of each leading column. At most one column has several.
   std::vector<std::vector<Expression>> equalities;
+  // Set if the values of that one are the elements of its only expression, which is an array.
+  std::optional<size_t> array_position;
   // Whether the next column is restricted to values that are not NULL and lie between the bounds.
   bool has_range = false;
   std::optional<RangeBound> lower_bound;
@@ -43,6 +39,6 @@ struct AccessPath {
 // `is_limited` says that the statement may stop after a few rows, which makes `order` worth more.
 // The candidates are the primary key and `indexes`, which are part of `table.indexes`.
 AccessPath ChooseAccessPath(const Table& table, std::span<const Index> indexes, const std::optional<Expression>& filter,
-                            std::span<const SortKey> order, bool is_limited);
+                            std::span<const SortKey> order, bool is_limited, ExecutionContext& context);
 
 }  // namespace hexad::sql

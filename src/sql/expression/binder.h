@@ -1,6 +1,7 @@
 // Turns a statement's syntax into typed expressions: resolves names and operators, and infers parameter types.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,20 +9,11 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "sql/expression/expression.h"
+#include "sql/expression/scope.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 
 namespace hexad::sql {
-
-struct Aggregate {
-  enum class Kind { kCount, kSum, kMin, kMax };
-
-  Kind kind = Kind::kCount;
-  // A constant for count(*).
-  Expression argument;
-  bool is_distinct = false;
-  TypeId result_type = TypeId::kInt8;
-};
 
 // The list of a SELECT or a RETURNING clause.
 struct OutputList {
@@ -34,8 +26,10 @@ struct Assignment {
   Expression value;
 };
 
-// The name of a user table. Throws `sql_state` if it is qualified by another schema.
-std::string_view GetUserRelationName(const ast::Relation& relation, const char* sql_state);
+class QueryBinder;
+
+// Returns the part of the catalog that holds a relation, which it may lock first.
+using TableResolver = std::function<std::shared_ptr<const Catalog>(const ast::Relation& relation)>;
 
 // Its session's fiber owns it.
 class Binder {
@@ -46,27 +40,25 @@ class Binder {
 
   [[nodiscard]] const ParsedStatement& GetStatement() const { return statement_; }
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
-  // The catalog that names were resolved in, which owns the tables. Null if no name was.
+  // The part of the catalog that owns the table that was resolved last. Null if none was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  // As inferred so far.
+  [[nodiscard]] const std::vector<TypeId>& GetParameterTypes() const { return *parameter_types_; }
   [[nodiscard]] size_t GetNodeCount() const { return node_count_; }
-  // Resolves names in `catalog`, unless that is null, instead of the session's current one.
+  // `catalog` is null, or a part that replaces the session's current one of the same key.
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
+  // For the tables of a query, which may be several.
+  void SetTableResolver(TableResolver resolver) { table_resolver_ = std::move(resolver); }
+  [[nodiscard]] const std::vector<TypeId>& GetSlotTypes() const { return slot_types_; }
 
-  // A binder resolves one name. These throw 42P01. The second refuses system views.
+  // These throw 42P01. The second refuses system views.
   const Table& ResolveRelation(const ast::Relation& relation);
   const Table& ResolveTable(const ast::Relation& relation);
 
   // Makes the columns of `table` visible. In the row, they follow those of the tables added before.
   void AddToScope(const Table& table, std::string_view name);
   void AddToScope(const Table& table, const ast::Relation& relation);
-  void RemoveLastFromScope() { scope_.pop_back(); }
-  // Throws 42P01 unless a table is visible under `name`.
-  void CheckInScope(std::string_view name) const;
-
-  // Aggregate calls are appended to `aggregates`, or are errors while it is null.
-  void SetAggregateList(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
-  // Equal aggregate calls are computed once. If their argument is volatile, that holds only for calls after this.
-  void ShareVolatileAggregates() { shares_volatile_aggregates_ = true; }
+  void RemoveLastFromScope() { scope_->entries.pop_back(); }
 
   // The result may have type kUnknown, until it is coerced.
   Expression BindExpression(const ast::Node& node);
@@ -77,8 +69,13 @@ class Binder {
   std::optional<Expression> BindCondition(const ast::Node* node, std::string_view clause);
   // Converts to the column's type. `node` may be DEFAULT.
   Expression BindColumnValue(const ast::Node& node, const Column& column);
+  // Throws 42804 unless an assignment cast exists.
+  Expression CoerceToColumn(Expression value, const Column& column);
   std::vector<Assignment> BindAssignments(ast::List targets, const Table& table);
-  OutputList BindOutputs(ast::List targets);
+  // An output of unknown type becomes text if `resolves_unknowns`.
+  OutputList BindOutputs(ast::List targets, bool resolves_unknowns = true);
+  // Takes the direction from `item`.
+  SortKey MakeSortKey(Expression expression, const ast::SortBy& item);
   Type BindType(const ast::TypeName& name);
 
   // Throws 42804, naming `clause`, unless an assignment cast exists.
@@ -87,35 +84,73 @@ class Binder {
   Expression ResolveUnknown(Expression expression);
 
  private:
-  struct ScopeEntry {
-    const Table* table;
-    std::string_view name;
-  };
+  friend QueryBinder;
 
   void CountNodes(size_t node_count);
   // The caller has checked that the cast exists.
   Expression Coerce(Expression expression, Type type, CastContext cast_context = CastContext::kImplicit);
+  // Throws 42846 if there is no such cast.
+  Expression CastExplicitly(Expression value, Type type);
   // Converts `items` to their common type, and returns it.
   Type UnifyTypes(const std::vector<Expression*>& items, std::string_view clause);
+  Type UnifyTypes(std::vector<Expression>& items, std::string_view clause);
 
   Expression BindConstant(const ast::Constant& constant);
   Expression BindParameter(int number);
-  Expression BindColumnReference(const ast::ColumnReference& reference);
   Expression BindCast(const ast::Node& operand, const ast::TypeName& name);
+  Expression BindCollation(const PgQuery__CollateClause& clause);
   Expression BindBooleanExpression(const ast::BooleanExpression& expression);
   Expression BindCase(const ast::Case& expression);
   Expression BindCoalesce(ast::List arguments);
+  Expression BindNullTest(const PgQuery__NullTest& test);
+  std::vector<Expression> BindList(ast::List nodes);
+  std::optional<Expression> BindRowCount(const ast::Node* node, std::string_view clause);
+
+  // In binder_columns.cc.
+  Slot AllocateSlot(TypeId type);
+  // One for each column. Returns the first.
+  Slot AllocateSlots(const Table& table);
+  Expression BindColumnReference(const ast::ColumnReference& reference);
+  std::optional<Expression> FindColumn(std::string_view qualifier, std::string_view name);
+  // The system column of a system table.
+  std::optional<Expression> BindTableOid(std::string_view qualifier);
+  Expression BindFieldOfColumn(const ast::ColumnReference& reference, std::string_view field);
+  // Returns false unless `target` calls a function that returns rows, and the clause allows that.
+  bool TryBindRowOutput(const ast::Target& target, OutputList& outputs);
+  void AddOutput(std::string_view name, Expression value, OutputList& outputs) const;
+  [[noreturn]] void ThrowUndefinedColumn(const ast::ColumnReference& reference) const;
+  // Makes `value`, an expression of the level `owner`, usable at `level`, which is that one or is nested in it.
+  Expression ImportValue(Expression value, Scope& owner, Scope& level);
   void ExpandStar(const ast::ColumnReference& reference, OutputList& outputs);
 
   // In binder_functions.cc.
   Expression BindFunctionCall(const ast::FunctionCall& call);
-  Expression BindAggregate(Aggregate::Kind kind, const ast::FunctionCall& call);
+  // A set-returning call stays a kFunction.
+  Expression BindScalarCall(std::string_view name, const ast::FunctionCall& call);
+  // unnest with several arrays is one call for each.
+  std::vector<Expression> BindFunctionInFrom(const ast::Node& node);
+  Expression BindFieldOfCall(const ast::Node& node, std::string_view field);
+  Expression BindAggregate(std::string_view name, const ast::FunctionCall& call);
   Expression BindValueFunction(const ast::ValueFunction& function);
+  Expression BindExtreme(const PgQuery__MinMaxExpr& expression);
+  Expression BindBooleanTest(const PgQuery__BooleanTest& test);
+  // Throws 42883 if no function or operator `name` accepts the operands.
+  Expression MakeCall(std::string_view name, std::vector<Expression> operands);
+
+  // In binder_arrays.cc.
+  // `element_type` is that of an enclosing cast, if any.
+  Expression BindArray(ast::List elements, std::optional<Type> element_type);
+  Expression BindIndirection(const PgQuery__AIndirection& indirection);
+  Expression BindQuantifier(const ast::Operation& operation);
 
   // In binder_operators.cc.
   Expression BindOperation(const ast::Operation& operation);
   Expression BindIn(const ast::Operation& operation);
   Expression BindBetween(const ast::Operation& operation, bool is_negated);
+  Expression BindNullIf(const ast::Operation& operation);
+  // Either side may be a row constructor. `name` may also be "IS DISTINCT FROM".
+  Expression BindBinaryOperation(std::string_view name, const ast::Node& left, const ast::Node& right);
+  Expression MakeRowComparison(std::string_view name, std::vector<Expression> left, std::vector<Expression> right);
   Expression MakeBinaryOperation(std::string_view name, Expression left, Expression right);
   Expression MakePrefixOperation(std::string_view name, Expression operand);
   Expression MakeArithmetic(ArithmeticOperator arithmetic, std::string_view name, Expression left, Expression right);
@@ -125,13 +160,22 @@ class Binder {
   ExecutionContext& context_;
   std::vector<TypeId>* parameter_types_;
   std::shared_ptr<const Catalog> catalog_;
-  std::vector<ScopeEntry> scope_;
-  std::vector<Aggregate>* aggregates_ = nullptr;
-  bool shares_volatile_aggregates_ = false;
+  TableResolver table_resolver_;
+  // Null unless the statement may have subqueries.
+  QueryBinder* query_binder_ = nullptr;
+  std::unique_ptr<Scope> outermost_scope_ = std::make_unique<Scope>();
+  Scope* scope_ = outermost_scope_.get();
+  std::vector<TypeId> slot_types_;
   size_t node_count_ = 0;
   size_t expression_depth_ = 0;
 };
 
+// The name of a result column that `node` computes.
+std::string_view DeriveColumnName(const ast::Node& node);
+// PostgreSQL has operators for each pair of integer types, of floats, and of date and timestamp types.
+bool HasMixedTypeOperators(TypeId left, TypeId right);
+// Throws 42883 unless values of `type` can be sorted and grouped.
+void CheckComparable(Type type);
 // The column's DEFAULT, or NULL.
 Expression GetDefaultValue(const Column& column);
 // Such as "current_date". Throws 0A000 for an unsupported one.

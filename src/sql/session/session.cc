@@ -7,9 +7,11 @@
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
 #include "sql/access/speculation.h"
+#include "sql/catalog/object_resolver.h"
 #include "sql/row_codec.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/session_statement.h"
+#include "sql/statements/cursors.h"
 #include "sql/statements/feature_check.h"
 #include "sql/statements/planner.h"
 
@@ -63,7 +65,7 @@ class SqlSession final : public Session {
         options_(std::move(options)),
         transaction_(shared.engine.CreateTransaction(id_)),
         settings_(shared.engine, options_),
-        catalog_(shared.catalog_cache, *transaction_),
+        catalog_(shared.catalog_cache, *transaction_, settings_, options_.user),
         context_{.environment = shared.environment,
                  .engine = shared.engine,
                  .database_options = shared.options,
@@ -76,6 +78,8 @@ class SqlSession final : public Session {
                  .speculative_reader = transaction_->GetSpeculativeReader(),
                  .settings = settings_,
                  .catalog = catalog_,
+                 .object_resolver = object_resolver_,
+                 .cached_object_resolver = cached_object_resolver_,
                  .portals = portals_},
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
@@ -85,7 +89,7 @@ class SqlSession final : public Session {
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
 
   void SetStartupParameter(std::string_view name, std::string_view value) override {
-    if (name != "options") return settings_.SetStartupValue(FindSetting(name), value);
+    if (name != "options") return settings_.SetStartupValue(name, value);
     for (std::string& word : SplitCommandLine(value)) {
       if (word.starts_with("-c") || word.starts_with("--")) word.erase(0, 2);
       const size_t separator = word.find('=');
@@ -93,7 +97,7 @@ class SqlSession final : public Session {
         throw Error(sql_state::kSyntaxError, R"(startup option "{}" is not of the form -c name=value)", word);
       }
       std::replace(word.begin(), word.begin() + separator, '-', '_');
-      settings_.SetStartupValue(FindSetting(word.substr(0, separator)), word.substr(separator + 1));
+      settings_.SetStartupValue(word.substr(0, separator), word.substr(separator + 1));
     }
   }
 
@@ -155,6 +159,11 @@ class SqlSession final : public Session {
 
   void CloseStatement(std::string_view name) override { named_statements_.erase(std::string(name)); }
 
+  const PreparedStatement* FindCursorStatement(std::string_view name) override {
+    const Cursor* const cursor = cursors_.FindCursor(name);
+    return cursor == nullptr ? nullptr : cursor->statement.get();
+  }
+
   void CheckDescribable(const PreparedStatement& statement) const override {
     if (block_.GetStatus() == TransactionStatus::kFailed && statement.ReturnsRows()) RejectInFailedBlock();
   }
@@ -170,6 +179,10 @@ class SqlSession final : public Session {
       session_statement.syntax = parser_.ParseQuery(session_statement.discarded_text).front();
       session_statement.discarded_text = std::string();
       ChargeUnnamedStatement(session_statement);
+    }
+    // Decoding such a parameter reads the catalog, which needs a transaction.
+    if (session_statement.has_catalog_parameters && !block_.HasEngineTransaction()) [[unlikely]] {
+      BeginCatalogRead();
     }
     static_cast<SessionPortal&>(portal).BindStatement(statement);
     // A session that is at its limit can still end its transaction.
@@ -227,6 +240,8 @@ class SqlSession final : public Session {
     const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
     if (plan == nullptr || plan->table == nullptr) return true;
     context_.parameters = parameters;
+    context_.is_speculating = true;
+    const absl::Cleanup end_speculation = [this] { context_.is_speculating = false; };
     size_t key_count = PrefetchKey(*plan, plan->table->primary_key) ? 1 : 0;
     for (const Index& index : plan->table->indexes) {
       if (index.is_unique && PrefetchKey(*plan, index)) ++key_count;
@@ -285,7 +300,9 @@ class SqlSession final : public Session {
 
   [[nodiscard]] TransactionStatus GetTransactionStatus() const override { return block_.GetStatus(); }
   [[nodiscard]] Lsn GetLastCommitLsn() const override { return context_.last_commit_lsn; }
-  [[nodiscard]] const TimeZone& GetTimeZone() const override { return context_.GetTimeZone(); }
+  [[nodiscard]] ValueContext GetValueContext(bool is_speculative) const override {
+    return context_.GetValueContext(is_speculative);
+  }
   [[nodiscard]] Duration GetIdleInTransactionTimeout() const override {
     return settings_.GetValues().idle_in_transaction_timeout;
   }
@@ -391,33 +408,42 @@ class SqlSession final : public Session {
       // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
       if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) transaction_->CheckWriteAvailability();
     }
-    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
+    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
     CheckBlockAccepts(statement.plan.get());
     statement.time_zone = context_.GetTimeZone();
+    statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
     statement.returns_rows = statement.plan->returns_rows;
     statement.result_columns = statement.plan->result_columns;
     statement.catalog_lsn = transaction_->GetObservedCatalogLsn();
   }
 
-  // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
-  std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax) {
+  void BeginCatalogRead() {
     block_.EnsureStarted();
     ResetStatementLimits();
     block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    const std::string_view table_name = FindTableName(syntax);
+  }
+
+  // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
+  std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax) {
+    BeginCatalogRead();
+    const QualifiedName table_name = FindTableName(syntax);
     // Its execution fails with 25006, which must not wait for a lock.
-    if (table_name.empty() || (IsRowWrite(syntax) && settings_.GetTransactionModes().is_read_only)) return nullptr;
+    if (table_name.name.empty() || (IsRowWrite(syntax) && settings_.GetTransactionModes().is_read_only)) return nullptr;
     return LockNamedTable(syntax, table_name);
   }
 
   // Returns a catalog in which the table is locked or absent. During a wait it may be dropped or replaced.
-  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, std::string_view table_name) {
+  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name) {
     // NOWAIT waits for a schema change, as in PostgreSQL, but not for an index build, which blocks only row locks.
     const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
-    const engine::TreeLockMode mode = is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead;
+    return LockNamedTable(syntax, table_name, is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead);
+  }
+
+  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name,
+                                                engine::TreeLockMode mode) {
     for (std::optional<engine::TreeId> locked_tree;;) {
-      const std::shared_ptr<const Catalog>& catalog = catalog_.GetPart(table_name);
-      const Table* const table = catalog->FindTable(table_name);
+      const std::shared_ptr<const Catalog>& catalog = catalog_.ResolveRelation(table_name);
+      const Table* const table = catalog->FindTable(catalog->key);
       if (table == nullptr || table->primary_key.tree == locked_tree) return catalog;
       locked_tree = table->primary_key.tree;
       if (!transaction_->TryLockTree(*locked_tree, mode)) WaitForTableLock(syntax, *locked_tree, mode);
@@ -438,10 +464,9 @@ class SqlSession final : public Session {
     return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(transaction_->GetCatalogVersion())});
   }
 
-  void PlanStatementAgain(SessionStatement& statement, std::shared_ptr<const Catalog> catalog) {
+  void PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
     RecordProbe("sql.replan");
-    std::unique_ptr<Plan> plan =
-        PlanStatement(state_, *statement.syntax, statement.parameter_types, std::move(catalog));
+    std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
     const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
       return left.name == right.name && left.type == right.type;
     };
@@ -467,7 +492,7 @@ class SqlSession final : public Session {
     values->time_zone = statement.time_zone;
     settings_.RestoreState({std::move(values), state.after_commit});
     const absl::Cleanup restore_settings = [&] { settings_.RestoreState(state); };
-    PlanStatementAgain(statement, std::move(catalog));
+    PlanStatementAgain(statement, catalog);
   }
 
   void RunPreparationStep(absl::FunctionRef<void()> step) {
@@ -497,7 +522,8 @@ class SqlSession final : public Session {
   // taken, because until then the table can change.
   bool TryLockPlannedTable(const Plan& plan) {
     return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
-           plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->name)) && !plan.is_temporary;
+           plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->key)) && !plan.is_temporary &&
+           catalog_.IsCurrent(plan.catalog_stamp);
   }
 
   // Locks the statement's table, and brings its plan up to date.
@@ -508,9 +534,13 @@ class SqlSession final : public Session {
     ChargeUnnamedStatement(statement);
     BeginEngineStatement(*statement.plan);
     context_.has_restored_view = false;
-    if (statement.plan->table == nullptr) return;
+    if (statement.plan->table == nullptr) {
+      LockUsedTablesAndUpdatePlan(statement);
+      if (statement.plan->table == nullptr) return;
+    }
     if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
       LockTableAndUpdatePlan(statement);
+      if (statement.plan->table == nullptr) return;
     }
     if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
     // Not at Parse, whose reply would then wait for a commit that may never become durable.
@@ -520,31 +550,75 @@ class SqlSession final : public Session {
     transaction_->HideLaterWrites();
   }
 
+  // For a plan without Plan::table.
+  void LockUsedTablesAndUpdatePlan(SessionStatement& statement) {
+    const auto is_current = [this](const TableUse& use) {
+      return use.catalog->IsEquivalentTo(*catalog_.GetPart(use.table->key));
+    };
+    for (bool is_new_plan = false;; is_new_plan = true) {
+      const Plan& plan = *statement.plan;
+      if (plan.table != nullptr) return;
+      for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
+      if (std::ranges::all_of(plan.table_uses, is_current) &&
+          (is_new_plan || (catalog_.IsCurrent(plan.catalog_stamp) && !plan.is_temporary)))
+        break;
+      transaction_->CheckForInterruptAfterWait();
+      PlanStatementAgain(statement, nullptr);
+    }
+    if (statement.plan->table_uses.empty()) return;
+    if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+    for (const TableUse& use : statement.plan->table_uses) {
+      if (use.locks_rows) transaction_->ObserveExclusiveHolders(use.table->primary_key.tree);
+    }
+    transaction_->HideLaterWrites();
+  }
+
+  // NOWAIT waits for a schema change, as in LockNamedTable.
+  void LockUsedTable(const SessionStatement& statement, const TableUse& use) {
+    using enum engine::TreeLockMode;
+    const engine::TreeId tree = use.table->primary_key.tree;
+    if (transaction_->TryLockTree(tree, use.locks_rows ? kShared : kRead)) return;
+    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
+    WaitForTableLock(*statement.syntax, tree,
+                     use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
+    BeginEngineStatement(*statement.plan);
+    if (use.locks_rows) transaction_->LockTree(tree, kShared);
+  }
+
   void LockTableAndUpdatePlan(SessionStatement& statement) {
     block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    const std::string_view table_name = FindTableName(*statement.syntax);
+    const QualifiedName table_name = FindTableName(*statement.syntax);
     LockNamedTable(*statement.syntax, table_name);
     BeginEngineStatement(*statement.plan);
     // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
     while (true) {
-      const std::shared_ptr<const Catalog> catalog = catalog_.GetPart(table_name);
-      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary) {
+      const std::shared_ptr<const Catalog> catalog = catalog_.ResolveRelation(table_name);
+      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary ||
+          !catalog_.IsCurrent(statement.plan->catalog_stamp)) {
         PlanStatementAgain(statement, catalog);
       }
+      if (statement.plan->table == nullptr) return;
       transaction_->LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
-      if (catalog->IsEquivalentTo(*catalog_.GetPart(table_name))) return;
+      if (statement.plan->catalog->IsEquivalentTo(*catalog_.ResolveRelation(table_name))) return;
       transaction_->CheckForInterruptAfterWait();
     }
   }
 
   // A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
   void AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
-    const Table& table = *statement.plan->table;
-    const size_t index_count = catalog_.CountIndexesInSnapshot(table);
-    if (index_count == table.indexes.size()) return;
+    size_t index_count = SIZE_MAX;
+    bool has_newer_index = false;
+    const auto add_table = [&](const Table& table) {
+      const size_t usable_count = catalog_.CountIndexesInSnapshot(table);
+      has_newer_index |= usable_count < table.indexes.size();
+      index_count = std::min(index_count, usable_count);
+    };
+    if (statement.plan->table != nullptr) add_table(*statement.plan->table);
+    for (const TableUse& use : statement.plan->table_uses) add_table(*use.table);
+    if (!has_newer_index) return;
     context_.max_usable_index_count = index_count;
     const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
-    PlanStatementAgain(statement, statement.plan->catalog);
+    PlanStatementAgain(statement, std::shared_ptr(statement.plan->catalog));
     statement.plan->is_temporary = true;
   }
 
@@ -622,6 +696,8 @@ class SqlSession final : public Session {
   const std::unique_ptr<engine::Transaction> transaction_;
   Settings settings_;
   SessionCatalog catalog_;
+  CatalogObjectResolver object_resolver_{catalog_};
+  CachedObjectResolver cached_object_resolver_{catalog_};
   PortalSet portals_;
   ExecutionContext context_;
   Parser parser_;
@@ -630,7 +706,16 @@ class SqlSession final : public Session {
   StatementTrimmer trimmer_;
   TransactionBlock block_{context_, portals_, retained_memory_};
   StatementMap named_statements_;
-  const SessionState state_{context_, block_, portals_, named_statements_};
+  CursorSet cursors_{retained_memory_};
+  const SessionState state_{*this,
+                            context_,
+                            block_,
+                            portals_,
+                            named_statements_,
+                            cursors_,
+                            [this](const ParsedStatement& syntax, QualifiedName name) {
+                              return LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
+                            }};
   Pipeline* pipeline_ = nullptr;
   // Spent on parsing, planning and table locks since the last Execute or Sync. It counts towards the timeout.
   Duration preparation_duration_{};

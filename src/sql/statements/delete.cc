@@ -46,8 +46,6 @@ class DeletePlan final : public WritePlan {
 }  // namespace
 
 std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
-  RejectFeatureIf(deletion.with_clause != nullptr, "WITH");
-  RejectFeatureIf(deletion.n_using_clause > 0, "DELETE with USING");
   const Table& table = binder.ResolveTable(*deletion.relation);
   binder.AddToScope(table, *deletion.relation);
   ScanRequest request{.filter = binder.BindCondition(deletion.where_clause, "WHERE"),
@@ -55,9 +53,7 @@ std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
                       .locks_rows = true};
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(deletion, returning_list));
   for (const Expression& expression : returning.expressions) CollectColumns(expression, request.columns);
-  for (const Index& index : table.indexes) {
-    for (const size_t column : index.columns) request.columns[column] = true;
-  }
+  for (const Index& index : table.indexes) index.CollectColumns(request.columns);
   return std::make_unique<DeletePlan>(binder.GetContext(), table, std::move(request), std::move(returning));
 }
 
