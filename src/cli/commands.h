@@ -8,6 +8,7 @@
 #include <string>
 
 #include "config/cluster_directory.h"
+#include "daemon/admin/backup_setup.h"
 #include "daemon/admin/cluster_client.h"
 
 namespace hexad::cli {
@@ -23,6 +24,9 @@ void AddDeclareLostCommand(CLI::App& node_group);
 void AddRecoverCommand(CLI::App& app);
 void AddMemberCommands(CLI::App& app);
 void AddUserCommands(CLI::App& app);
+void AddBackupCommands(CLI::App& app);
+// Adds --restore-from and its companions, and returns it. `request` outlives the command.
+CLI::Option* AddRestoreOptions(CLI::App& command, RestoreRequest& request);
 void AddLocalCommands(CLI::App& app);
 void AddDsnCommand(CLI::App& parent);
 

@@ -515,6 +515,12 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
     sink.AddGauge("hexad_controller_live_log_voters", "Voters of the log segment that take commits, of nine.",
                   status.log_segment().live_voter_count());
   }
+  sink.AddGauge("hexad_backup_enabled", "1 if the cluster has a backup.", status.backup().is_enabled());
+  sink.AddGauge("hexad_backup_age_seconds", "Age of the latest restorable point, or 0 without a backup.",
+                status.backup().age_seconds());
+  sink.AddGauge("hexad_backup_gaps", "Periods within the retention that cannot be restored.",
+                status.backup().gap_count());
+  sink.AddGauge("hexad_backup_spool_bytes", "Redo that awaits the backup's store.", status.backup().spool_bytes());
   for (const pb::ClusterStatus::Site& site : status.sites()) {
     sink.AddGauge("hexad_controller_nodes", "Registered storage nodes.", site.node_count(), {{"site", site.name()}});
     sink.AddGauge("hexad_controller_live_nodes", "Storage nodes that reply to this controller.", site.live_node_count(),
