@@ -11,7 +11,6 @@ namespace hexad::storage {
 namespace {
 
 constexpr std::string_view kWalFilePrefix = "wal-";
-constexpr uint32_t kWalFormatVersion = 1;
 
 struct GroupHeader {
   uint32_t checksum;

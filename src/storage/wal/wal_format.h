@@ -22,6 +22,7 @@ using WalPosition = uint64_t;
 
 inline constexpr WalFileNumber kFirstWalFile = 1;
 inline constexpr size_t kWalGroupHeaderBytes = 32;
+inline constexpr uint32_t kWalFormatVersion = 1;
 
 constexpr WalPosition MakeWalPosition(WalFileNumber file, uint64_t offset) { return (uint64_t{file} << 32) + offset; }
 constexpr WalFileNumber GetWalFile(WalPosition position) { return static_cast<WalFileNumber>(position >> 32); }

@@ -12,12 +12,17 @@ namespace {
 
 // Of the size of the entries, in the header of a WAL group.
 constexpr size_t kEntryBytesOffset = 24;
+constexpr size_t kGroupVersionOffset = 4;
 constexpr size_t kGroupPositionOffset = 8;
 
 }  // namespace
 
 void DistributionChecker::CheckSyncedData(const Machine& node, std::string_view data) {
   if (!is_enabled_ || data.size() < kDiskBlockBytes) return;
+  // The data may be any part of another file, such as a delta file.
+  uint32_t version = 0;
+  data.copy(reinterpret_cast<char*>(&version), sizeof version, kGroupVersionOffset);
+  if (version != storage::kWalFormatVersion) return;
   storage::WalPosition position = 0;
   uint64_t entry_bytes = 0;
   data.copy(reinterpret_cast<char*>(&position), sizeof position, kGroupPositionOffset);
