@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""A REPEATABLE READ report beside the ledger load reads its pages from storage once its snapshot is old.
+"""A REPEATABLE READ report beside the ledger load becomes much slower once its snapshot is old.
 
 Usage: long_report.py HEXAD_BINARY
 One transaction on the writer and one on a replica repeat `SELECT sum(balance) FROM accounts` for REPORT_SECONDS. Each
-scan is compared with one at a new snapshot. The issue shows as over MAX_READ_COUNT reads of old
-versions in one scan of the cached table, or as 72000. A wrong sum or any other error gives exit status 2.
+scan is compared with one at a new snapshot. The issue shows as a ratio above MAX_SLOWDOWN, which grows with the
+snapshot's age, or as 72000. A wrong sum or any other error gives exit status 2.
 """
 # xfail: known issue
 import subprocess
@@ -28,8 +28,8 @@ def time_statement(connection, statement, parameters=None):
     return round(time.monotonic() - start_time, 2), result
 
 
-REPORT_SECONDS = 170
-MAX_READ_COUNT = 1000
+REPORT_SECONDS = 400
+MAX_SLOWDOWN = 10
 OLD_VERSION_METRIC = "hexad_engine_old_version_reads_total"
 QUERY = "SELECT count(*), sum(balance) FROM accounts"
 
@@ -38,7 +38,7 @@ def run_report(cluster, server, outcomes, bug_found):
     report_connection, reference_connection = cluster.open_connection(server, 30), cluster.open_connection(server, 30)
     reference_connection.execute(QUERY)
     report_connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-    start_time, max_read_count, error = time.monotonic(), 0, None
+    start_time, max_slowdown, error = time.monotonic(), 0, None
     while not bug_found.is_set() and time.monotonic() - start_time < REPORT_SECONDS:
         age_seconds = round(time.monotonic() - start_time)
         initial_read_count = cluster.get_metrics(server)[OLD_VERSION_METRIC]
@@ -51,13 +51,13 @@ def run_report(cluster, server, outcomes, bug_found):
             result,
         )
         if result == (1_000_000, 0):
-            max_read_count = max(max_read_count, read_count)
+            max_slowdown = max(max_slowdown, report_seconds / max(reference_seconds, 0.01))
         else:
             error = f"{str(result)[:11]} at {age_seconds} s"
-        if error or max_read_count > MAX_READ_COUNT:
+        if error or max_slowdown > MAX_SLOWDOWN:
             bug_found.set()
         bug_found.wait(10)
-    outcomes[server] = {"max_read_count": max_read_count, "error": error}
+    outcomes[server] = {"max_slowdown": max_slowdown, "error": error}
 
 
 SETTINGS = ("storage.redo_memory=1GiB", "storage.retained_wal_size=64MiB")
