@@ -187,6 +187,9 @@ void InitializeCluster(const ClusterDirectory& cluster) {
   for (const std::string& warning : ListRedundancyWarnings(cluster.GetConfig())) {
     fmt::print(stderr, "warning: {}\n", warning);
   }
+  if (const std::string advice = DescribeMissingLogNodes(cluster.GetConfig()); !advice.empty()) {
+    fmt::print(stderr, "warning: {}\n", advice);
+  }
   fmt::print("Copy each directory in {} to its host, and run the command there:\n",
              cluster.GetFile().parent_path().string());
   for (const ProcessConfig& process : cluster.GetConfig().processes) {

@@ -44,7 +44,7 @@ ProcessList ResolveTargets(const ClusterDirectory& cluster, std::vector<std::str
     std::ranges::replace(targets, "writer", ResolveWriterTarget(cluster, effect));
   const auto is_match = [](const std::string& target, const ProcessConfig& process) {
     return target == "all" || target == process.name || target == "site-" + process.site ||
-           target == GetKindName(process.kind);
+           target == GetKindName(process.kind) || (target == "log" && process.storage.is_log_node);
   };
   const std::vector<ProcessConfig>& processes = cluster.GetConfig().processes;
   for (const std::string& target : targets) {
@@ -100,6 +100,8 @@ void AddUpCommand(CLI::App& group) {
       ->required();
   up.add_option("--nodes-per-site", options->nodes_per_site, "Storage nodes in each site [4]")
       ->check(CLI::Range(2, 1000));
+  up.add_flag("--log-nodes,!--no-log-nodes", options->has_log_nodes,
+              fmt::format("Commit through nine log nodes [from {} storage nodes on]", kMinDataNodesForLogNodes));
   up.add_option("--replicas", options->replica_count, "Servers besides the writer [5]")->check(CLI::Range(0, 15));
   up.add_option("--proxies", options->proxy_count,
                 "Session proxies, one in a site; also adds them to an existing cluster [1]")

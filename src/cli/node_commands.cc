@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "controller/cluster_state.h"
 #include "daemon/access_control.h"
 #include "daemon/admin/layout_check.h"
 #include "daemon/admin/status_report.h"
@@ -22,11 +23,13 @@ struct NodeOptions {
   std::string name;
   std::string new_name;
   std::string site;
+  std::string role;
   std::string host;
   std::optional<uint16_t> port;
   std::optional<uint16_t> metrics_port;
   std::string directory;
   bool cancel_drain = false;
+  bool drains_log_nodes = false;
   uint32_t segment = 0;
 };
 
@@ -66,6 +69,7 @@ toml::table CreateNodeTable(const ClusterConfig& config, const std::string& name
   if (!config.is_local && options.host.empty()) throw CommandError("--host is required");
   table.insert_or_assign("name", name);
   table.insert_or_assign("site", site);
+  if (!options.role.empty()) table.insert_or_assign("role", options.role);
   if (!options.host.empty()) table.insert_or_assign("host", options.host);
   if (options.port) table.insert_or_assign("port", *options.port);
   if (options.metrics_port) table.insert_or_assign("metrics_port", *options.metrics_port);
@@ -85,6 +89,11 @@ void FinishNodeAddition(const ClusterDirectory& cluster, ClusterClient& client, 
   } else {
     PrintStartInstruction(cluster, node);
   }
+  if (!node.storage.is_log_node || cluster.GetConfig().ListLogNodes().size() > controller::kLogVoterCount) return;
+  const std::string problem = DescribeMissingLogNodes(cluster.GetConfig());
+  fmt::print("{}\n", problem.empty()
+                         ? "Once `hexad status` shows 9 live log voters, `hexad switchover` moves commits to them"
+                         : "Note: " + problem);
 }
 
 ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
@@ -102,18 +111,27 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client,
 std::string DescribeDrainProblem(ClusterClient& client, const ProcessConfig& node) {
   const std::optional<pb::ClusterStatus> status = client.FetchControllerStatus(/*include_segments=*/false);
   if (!status) return "no controller replies; see `hexad status`";
-  size_t remaining_count = 0;
+  const bool is_log_node = node.storage.is_log_node;
+  // The controller gives a draining log node no copy.
+  if (const Node* state = FindNode(*status, node.name);
+      is_log_node && (state == nullptr || state->log_only_copy_count() == 0))
+    return "";
+  const int required_count = is_log_node ? controller::kLogVotersPerSite : controller::kCopiesPerSite;
+  int remaining_count = 0;
   for (const Node& other : status->nodes()) {
-    if (other.site() != node.site || other.name() == node.name || other.state() != "up") continue;
+    if (other.site() != node.site || other.name() == node.name || other.state() != "up" ||
+        other.is_log_node() != is_log_node)
+      continue;
     // The controller may not have read the drain that the previous command began.
     const auto registration = client.GetStore().ReadNodeRegistration(other.name(), GetTime() + kRequestTimeout);
     if (!registration.ok()) return fmt::format("cannot drain {}: {}", node.name, GetMessage(registration.status()));
     if (registration->node && !registration->node->is_draining() && !registration->node->is_removed())
       ++remaining_count;
-    if (remaining_count >= 2) return "";
+    if (remaining_count >= required_count) return "";
   }
-  return fmt::format("draining {} needs 2 other live nodes in site {}, which has {}: add a node first", node.name,
-                     node.site, remaining_count);
+  return fmt::format("draining {} needs {} other live {}nodes in site {}, which has {}: add a node first{}", node.name,
+                     required_count, is_log_node ? "log " : "", node.site, remaining_count,
+                     is_log_node ? ", or stop using all with `hexad node drain --log-nodes`" : "");
 }
 
 absl::Status BeginDrain(const ClusterDirectory& cluster, ClusterClient& client, const ProcessConfig& node) {
@@ -135,6 +153,18 @@ void DrainNode(const ClusterDirectory& cluster, ClusterClient& client, const Pro
     return copy_count == 0 ? "" : fmt::format("{} still has {} copies", node.name, copy_count);
   });
   fmt::print("{} has no copies\n", node.name);
+}
+
+// With every voter's node draining, the next epoch opens without the log segment, and the controller removes it.
+void DrainLogNodes(const ClusterDirectory& cluster, ClusterClient& client, bool is_draining) {
+  const ProcessList nodes = cluster.GetConfig().ListLogNodes();
+  if (nodes.empty()) throw CommandError("--log-nodes: the cluster file has no [[storage]] table with role = \"log\"");
+  for (const ProcessConfig* node : nodes) {
+    const absl::Status status = client.GetStore().SetNodeDraining(node->name, is_draining, GetTime() + kRequestTimeout);
+    if (!absl::IsNotFound(status)) ThrowIfError(status, "update " + node->name);
+  }
+  fmt::print("Commits {} the log nodes from the next `hexad switchover` on{}\n", is_draining ? "do without" : "use",
+             is_draining ? ". `hexad node remove` then removes each" : ", once `hexad status` shows 9 live log voters");
 }
 
 // A running node exits once it reads of its removal, which it cannot do with a revoked certificate.
@@ -171,8 +201,9 @@ bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
          (options.directory.empty() || Path(options.directory).lexically_normal() == node.data_directory);
 }
 
-void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {
+void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, NodeOptions options) {
   const ProcessConfig& old_node = cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.name);
+  if (old_node.storage.is_log_node) options.role = "log";
   cluster.CheckRequiredSecrets();
   // An interrupted replacement has already added the new node.
   const bool is_resumed = cluster.GetConfig().FindProcess(options.new_name) != nullptr;
@@ -180,8 +211,10 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, const N
                                                 ? ClusterDirectory::Load(cluster.GetFile())
                                                 : AddNode(cluster, client, options.new_name, old_node.site, options);
   const ProcessConfig& new_node = extended_cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.new_name);
-  if (new_node.name == old_node.name || new_node.site != old_node.site) {
-    throw CommandError("NEW_NAME: expected another node in site {}, got {}", old_node.site, new_node.name);
+  if (new_node.name == old_node.name || new_node.site != old_node.site ||
+      new_node.storage.is_log_node != old_node.storage.is_log_node) {
+    throw CommandError("NEW_NAME: expected another {}node in site {}, got {}",
+                       old_node.storage.is_log_node ? "log " : "", old_node.site, new_node.name);
   }
   if (!MatchesOptions(new_node, options)) {
     throw CommandError(
@@ -266,6 +299,8 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
                                    });
   CLI::App& drain = AddClientCommand(
       group, "drain", "Move every copy off a node", [=](const ClusterDirectory& cluster, ClusterClient& client) {
+        if (options->drains_log_nodes) return DrainLogNodes(cluster, client, !options->cancel_drain);
+        if (options->name.empty()) throw CLI::RequiredError("NAME");
         const ProcessConfig& node = get_node(cluster);
         if (!options->cancel_drain) return DrainNode(cluster, client, node);
         ThrowIfError(client.GetStore().SetNodeDraining(node.name, false, GetTime() + kRequestTimeout),
@@ -278,10 +313,13 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
       group, "replace", "Add a node, then drain and remove an old one",
       [=](const ClusterDirectory& cluster, ClusterClient& client) { ReplaceNode(cluster, client, *options); });
   for (CLI::App* command : {&add, &drain, &remove, &replace}) {
-    command->add_option("NAME", options->name, "The storage node")->required();
+    command->add_option("NAME", options->name, "The storage node")->required(command != &drain);
   }
   add.add_option("--site", options->site, "The new node's site")->required();
+  add.add_option("--role", options->role, "data or log [data]")->check(CLI::IsMember({"data", "log"}));
   AddAddressOptions(add, *options);
+  drain.add_flag("--log-nodes", options->drains_log_nodes, "Instead of NAME: stop using the log segment")
+      ->excludes("NAME");
   drain.add_flag("--cancel", options->cancel_drain, "Let the node receive copies again");
   replace.add_option("NEW_NAME", options->new_name, "The node that replaces it, in the same site")->required();
   AddAddressOptions(replace, *options);

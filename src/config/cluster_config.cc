@@ -9,13 +9,14 @@
 
 #include "config/process_config_reader.h"
 #include "config/table_reader.h"
+#include "controller/cluster_state.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/units.h"
 
 namespace hexad {
 namespace {
 
-constexpr size_t kSiteCount = 3;
+using controller::kSiteCount;
 
 void ReadFormatVersion(TableReader& root) {
   int version = kConfigFormatVersion;
@@ -42,8 +43,14 @@ void ReadLocalTable(TableReader local, ClusterConfig& config) {
   local.RejectUnknownKeys();
 }
 
-size_t CountInSite(const ClusterConfig& config, ProcessKind kind, const std::string& site) {
-  return std::ranges::count(config.ListProcesses(kind), site, &ProcessConfig::site);
+size_t CountInSite(const ProcessList& processes, const std::string& site) {
+  return std::ranges::count(processes, site, &ProcessConfig::site);
+}
+
+ProcessList ListNodes(const ClusterConfig& config, bool are_log_nodes) {
+  ProcessList nodes = config.ListProcesses(ProcessKind::kStorage);
+  std::erase_if(nodes, [&](const ProcessConfig* node) { return node->storage.is_log_node != are_log_nodes; });
+  return nodes;
 }
 
 bool IsOnLoopback(const ProcessConfig& process) {
@@ -113,6 +120,10 @@ ProcessList ClusterConfig::ListProcesses(ProcessKind kind) const {
   return matches;
 }
 
+ProcessList ClusterConfig::ListDataNodes() const { return ListNodes(*this, /*are_log_nodes=*/false); }
+
+ProcessList ClusterConfig::ListLogNodes() const { return ListNodes(*this, /*are_log_nodes=*/true); }
+
 const ProcessConfig* ClusterConfig::FindProcess(std::string_view name) const {
   const auto process = std::ranges::find(processes, name, &ProcessConfig::name);
   return process == processes.end() ? nullptr : &*process;
@@ -169,7 +180,7 @@ ClusterConfig ParseClusterConfig(const toml::table& document, const MachineResou
   root.RejectUnknownKeys();
 
   if (config.initial_segment_count == 0) {
-    config.initial_segment_count = config.ListProcesses(ProcessKind::kStorage).size();
+    config.initial_segment_count = config.ListDataNodes().size();
   }
   return config;
 }
@@ -185,8 +196,9 @@ void ValidateTopology(const ClusterConfig& config) {
     throw CommandError("site: expected {} sites, got {} ({})", kSiteCount, sites.size(), fmt::join(sites, ", "));
   }
   for (const std::string& site : sites) {
-    if (const size_t node_count = CountInSite(config, ProcessKind::kStorage, site); node_count < 2) {
-      throw CommandError("storage: each site needs at least 2 storage nodes, and site {} has {}", site, node_count);
+    if (const size_t node_count = CountInSite(config.ListDataNodes(), site); node_count < 2) {
+      throw CommandError("storage: each site needs at least 2 storage nodes, and site {} has {}{}", site, node_count,
+                         config.ListLogNodes().empty() ? "" : " besides its log nodes");
     }
   }
   for (const ProcessConfig* proxy : config.ListProcesses(ProcessKind::kProxy)) {
@@ -202,13 +214,13 @@ void ValidateTopology(const ClusterConfig& config) {
 std::vector<std::string> ListRedundancyWarnings(const ClusterConfig& config) {
   std::vector<std::string> warnings;
   for (const std::string& site : config.ListSites()) {
-    if (CountInSite(config, ProcessKind::kStorage, site) < 3) {
+    if (CountInSite(config.ListDataNodes(), site) < 3) {
       warnings.push_back(fmt::format("site {} has no third storage node on which to rebuild a lost copy", site));
     }
     for (const ProcessKind kind : {ProcessKind::kEtcd, ProcessKind::kController, ProcessKind::kServer}) {
       const size_t total_count = config.ListProcesses(kind).size();
       const size_t required_count = kind == ProcessKind::kEtcd ? total_count / 2 + 1 : 1;
-      if (total_count - CountInSite(config, kind, site) <= required_count) {
+      if (total_count - CountInSite(config.ListProcesses(kind), site) <= required_count) {
         warnings.push_back(
             fmt::format("too few [[{}]] processes would survive the loss of site {} and one more machine",
                         GetKindName(kind), site));
@@ -216,6 +228,25 @@ std::vector<std::string> ListRedundancyWarnings(const ClusterConfig& config) {
     }
   }
   return warnings;
+}
+
+std::string DescribeMissingLogNodes(const ClusterConfig& config) {
+  const ProcessList log_nodes = config.ListLogNodes();
+  if (log_nodes.empty()) {
+    const size_t node_count = config.ListDataNodes().size();
+    if (node_count < kMinDataNodesForLogNodes) return "";
+    return fmt::format(
+        "without log nodes, each commit waits for most of the {} storage nodes. Add {} [[storage]] tables with role = "
+        "\"log\" to each site",
+        node_count, controller::kLogVotersPerSite);
+  }
+  for (const std::string& site : config.ListSites()) {
+    if (const size_t node_count = CountInSite(log_nodes, site); node_count < controller::kLogVotersPerSite) {
+      return fmt::format("the log segment needs {} log nodes in each site, and site {} has {}",
+                         controller::kLogVotersPerSite, site, node_count);
+    }
+  }
+  return "";
 }
 
 }  // namespace hexad

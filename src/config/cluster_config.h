@@ -23,6 +23,8 @@ namespace hexad {
 inline constexpr int kConfigFormatVersion = 1;
 inline constexpr std::string_view kLoopbackHost = "127.0.0.1";
 inline constexpr uint32_t kLocalSubnetCount = 16'384;
+// From this many data nodes on, a cluster should have log nodes (journal/decisions/log_nodes.md).
+inline constexpr size_t kMinDataNodesForLogNodes = 60;
 
 enum class ProcessKind { kEtcd, kStorage, kController, kServer, kProxy };
 inline constexpr std::array kProcessKinds = {ProcessKind::kEtcd, ProcessKind::kStorage, ProcessKind::kController,
@@ -75,6 +77,9 @@ using ProcessList = std::vector<const ProcessConfig*>;
 struct ClusterConfig {
   // In the file's order.
   [[nodiscard]] ProcessList ListProcesses(ProcessKind kind) const;
+  // The storage nodes of one role.
+  [[nodiscard]] ProcessList ListDataNodes() const;
+  [[nodiscard]] ProcessList ListLogNodes() const;
   [[nodiscard]] const ProcessConfig* FindProcess(std::string_view name) const;
   // Throws unless there is such a process.
   [[nodiscard]] const ProcessConfig& GetProcess(ProcessKind kind, std::string_view name) const;
@@ -104,5 +109,7 @@ ClusterConfig ParseClusterConfig(const toml::table& document, const MachineResou
 void ValidateTopology(const ClusterConfig& config);
 // Returns a message for each way in which a valid cluster would fail to survive the loss of a site and a node.
 std::vector<std::string> ListRedundancyWarnings(const ClusterConfig& config);
+// Empty unless the cluster has too few log nodes to use them, or is large enough to need them.
+std::string DescribeMissingLogNodes(const ClusterConfig& config);
 
 }  // namespace hexad

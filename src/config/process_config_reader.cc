@@ -97,6 +97,11 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   options.name = process.name;
   options.site = process.site;
   options.address = process.GetAddress();
+  std::string role = "data";
+  table.ReadString("role", role);
+  if (role != "data" && role != "log")
+    table.RejectKey("role", fmt::format(R"(expected "data" or "log", got {:?})", role));
+  options.is_log_node = role == "log";
   options.redo_memory_bytes = std::min(machine.memory_bytes / 4, 8 * kGibibyte);
   table.ReadSize("redo_memory", options.redo_memory_bytes, 8 * kMebibyte, 16 * kGibibyte);
   table.ReadDuration("max_redo_age", options.max_redo_age);

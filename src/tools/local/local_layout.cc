@@ -93,7 +93,7 @@ toml::table CreateAddressTable(const ClusterConfig& config, ProcessKind kind, co
 
 size_t LocalLayout::CountPorts() const {
   const size_t other_process_count = replica_count + 1 + proxy_count + (1 + kEtcdMembersPerSite) * kSites.size();
-  return 2 * nodes_per_site * kSites.size() + 3 * other_process_count + kSparePortCount;
+  return 2 * (nodes_per_site + log_nodes_per_site) * kSites.size() + 3 * other_process_count + kSparePortCount;
 }
 
 toml::table CreateLocalDocument(const LocalLayout& layout, const MachineResources& machine) {
@@ -101,25 +101,26 @@ toml::table CreateLocalDocument(const LocalLayout& layout, const MachineResource
   if (layout.subnet_index) GetOrCreateTable(document, "local").insert("subnet_index", *layout.subnet_index);
 
   int next_port = layout.base_port;
-  const auto add_processes = [&](ProcessKind kind, size_t process_count) {
-    toml::array tables;
+  const auto add_processes = [&](ProcessKind kind, size_t process_count, bool are_log_nodes = false) {
     for (size_t index = 0; index < process_count; ++index) {
       const size_t site_index = index % kSites.size();
       const bool is_one_per_site = kind == ProcessKind::kController || kind == ProcessKind::kProxy;
       const std::string number = is_one_per_site ? "" : std::to_string(index / kSites.size() + 1);
-      toml::table table{{"name", fmt::format("{}-{}{}", GetKindName(kind), kSites[site_index], number)},
-                        {"site", kSites[site_index]}};
+      toml::table table{
+          {"name", fmt::format("{}-{}{}", are_log_nodes ? "log" : GetKindName(kind), kSites[site_index], number)},
+          {"site", kSites[site_index]}};
+      if (are_log_nodes) table.insert("role", "log");
       if (layout.subnet_index) SetHost(kind, SiteNetwork::GetSiteHost(*layout.subnet_index, site_index), table);
       for (const std::string_view key : ListPortKeys(kind)) table.insert(key, next_port++);
-      tables.push_back(std::move(table));
+      document.emplace<toml::array>(GetKindName(kind)).first->second.as_array()->push_back(std::move(table));
     }
-    document.insert(GetKindName(kind), std::move(tables));
   };
   add_processes(ProcessKind::kServer, layout.replica_count + 1);
   add_processes(ProcessKind::kController, kSites.size());
   add_processes(ProcessKind::kEtcd, kEtcdMembersPerSite * kSites.size());
   add_processes(ProcessKind::kStorage, layout.nodes_per_site * kSites.size());
-  if (layout.proxy_count > 0) add_processes(ProcessKind::kProxy, layout.proxy_count);
+  add_processes(ProcessKind::kStorage, layout.log_nodes_per_site * kSites.size(), /*are_log_nodes=*/true);
+  add_processes(ProcessKind::kProxy, layout.proxy_count);
   return document;
 }
 

@@ -15,6 +15,8 @@ struct LocalLayout {
   [[nodiscard]] size_t CountPorts() const;
 
   size_t nodes_per_site = 4;
+  // Besides those.
+  size_t log_nodes_per_site = 0;
   size_t replica_count = 5;
   // At most one in each site.
   size_t proxy_count = 1;

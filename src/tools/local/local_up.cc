@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
+#include "controller/cluster_state.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/admin/status_report.h"
 #include "runtime/fiber.h"
@@ -35,6 +36,9 @@ ClusterDirectory SaveWithSettings(const Path& file, toml::table document, const 
 ClusterDirectory CreateCluster(const Path& file, const LocalUpOptions& options) {
   LocalLayout layout;
   layout.nodes_per_site = options.nodes_per_site.value_or(layout.nodes_per_site);
+  if (options.has_log_nodes.value_or(layout.nodes_per_site * controller::kSiteCount >= kMinDataNodesForLogNodes)) {
+    layout.log_nodes_per_site = controller::kLogVotersPerSite;
+  }
   layout.replica_count = options.replica_count.value_or(layout.replica_count);
   layout.proxy_count = options.proxy_count.value_or(layout.proxy_count);
   if (options.base_port && *options.base_port + layout.CountPorts() > UINT16_MAX) {
@@ -71,7 +75,13 @@ ClusterDirectory ReopenCluster(const Path& file, const LocalUpOptions& options) 
   LocalCluster(cluster).CheckNoCopyIsRunning();
   const ProcessList servers = config.ListProcesses(ProcessKind::kServer);
   CheckFlagUnchanged("--nodes-per-site", options.nodes_per_site,
-                     config.ListProcesses(ProcessKind::kStorage).size() / config.ListSites().size());
+                     config.ListDataNodes().size() / config.ListSites().size());
+  if (options.has_log_nodes == config.ListLogNodes().empty()) {
+    throw CommandError("{}",
+                       *options.has_log_nodes
+                           ? "--log-nodes: the existing cluster has none; add them with `hexad node add --role log`"
+                           : "--no-log-nodes: the existing cluster has them; omit the flag, or use another --dir");
+  }
   CheckFlagUnchanged("--replicas", options.replica_count, servers.size() - 1);
   CheckFlagUnchanged("--base-port", options.base_port, servers.front()->service_port);
   CheckFlagUnchanged("--segments", options.initial_segment_count, config.initial_segment_count);

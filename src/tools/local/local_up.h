@@ -11,6 +11,7 @@ namespace hexad {
 struct LocalUpOptions {
   std::string directory;
   std::optional<size_t> nodes_per_site;
+  std::optional<bool> has_log_nodes;
   std::optional<size_t> replica_count;
   std::optional<size_t> proxy_count;
   std::optional<std::string> segment_size;
