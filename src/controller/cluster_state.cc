@@ -218,6 +218,18 @@ void ClusterState::AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& requ
   }
 }
 
+void ClusterState::AddCatchUpTargets(const Node& node, pb::NodeStatusRequest& request) const {
+  // Its last reply may be long out of date, or it learns of the epoch only from its peers.
+  if (!node.IsUp() || node.status.epoch() != GetVolumeEpoch()) return;
+  request.set_has_all_catch_up_targets(true);
+  for (const pb::CopyStatus& copy : node.status.copies()) {
+    if (!HasKnownScl(copy.state()) || !lag_tracker_.IsLagging(copy, node.status_request_time)) continue;
+    pb::NodeStatusRequest::CatchUpTarget& target = *request.add_catch_up_targets();
+    target.set_segment(copy.segment());
+    target.set_lsn(lag_tracker_.GetExpectedLsn(copy, node.status_request_time).GetValue());
+  }
+}
+
 bool ClusterState::IsLogSegmentNeeded() const {
   // Then this etcd is old, or has lost the volume record.
   const auto is_ahead = [this](const auto& entry) { return entry.second.status.epoch() > GetVolumeEpoch(); };

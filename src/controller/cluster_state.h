@@ -164,6 +164,8 @@ class ClusterState {
   // before the volume exists.
   [[nodiscard]] std::optional<pb::NodeSnapshot> BuildSnapshot(const Node& node) const;
   void AddLogOnlyBases(const Node& node, pb::NodeStatusRequest& request) const;
+  // Adds a target for each complete copy of `node` that lags.
+  void AddCatchUpTargets(const Node& node, pb::NodeStatusRequest& request) const;
   [[nodiscard]] const RepairOptions& GetOptions() const { return options_; }
   [[nodiscard]] const LagTracker& GetLagTracker() const { return lag_tracker_; }
   // The highest Node::membership_revision.

@@ -40,7 +40,8 @@ class Controller::Components {
       : environment_(environment),
         options_(std::move(options)),
         leadership_(environment, store, state_, options_),
-        node_monitor_(environment, state_, options_, [this](const Node& node) { reconciler_.HandleNodeReply(node); }),
+        node_monitor_(environment, state_, options_, leadership_,
+                      [this](const Node& node) { reconciler_.HandleNodeReply(node); }),
         server_monitor_(environment, state_, options_),
         reconciler_(environment, options_, state_, leadership_, node_monitor_, server_monitor_) {}
 

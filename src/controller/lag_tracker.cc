@@ -14,9 +14,9 @@ size_t GetSegmentIndex(const pb::CopyStatus& status) {
   return status.segment() == kLogSegment ? 0 : status.segment() + 1;
 }
 
-bool IsBehind(const pb::CopyStatus& status, const std::vector<Lsn>& durable_lsns) {
+Lsn GetDurableLsn(const pb::CopyStatus& status, const std::vector<Lsn>& durable_lsns) {
   const size_t index = GetSegmentIndex(status);
-  return index < durable_lsns.size() && Lsn::FromValue(status.scl()) < durable_lsns[index];
+  return index < durable_lsns.size() ? durable_lsns[index] : Lsn();
 }
 
 }  // namespace
@@ -45,14 +45,15 @@ const LagTracker::Sample* LagTracker::FindSample(TimePoint request_time) const {
   return sample == samples_.end() ? nullptr : &*sample;
 }
 
-bool LagTracker::IsLagging(const pb::CopyStatus& status, TimePoint request_time) const {
+Lsn LagTracker::GetExpectedLsn(const pb::CopyStatus& status, TimePoint request_time) const {
   const Sample* sample = FindSample(request_time);
-  return sample != nullptr && IsBehind(status, sample->durable_lsns);
+  return sample == nullptr ? Lsn() : GetDurableLsn(status, sample->durable_lsns);
 }
 
 bool LagTracker::IsLagUnknown(const pb::CopyStatus& status, TimePoint request_time) const {
   const Sample* sample = FindSample(request_time);
-  return (sample == nullptr || !sample->is_complete) && IsBehind(status, durable_lsns_);
+  return (sample == nullptr || !sample->is_complete) &&
+         Lsn::FromValue(status.scl()) < GetDurableLsn(status, durable_lsns_);
 }
 
 }  // namespace hexad::controller

@@ -20,7 +20,11 @@ class LagTracker {
   void DiscardVoidLsns(const pb::VolumeEpoch& volume_epoch);
   // True if `status`, which was requested at `request_time`, lacks a record that another copy had reported as durable
   // a second or more earlier.
-  [[nodiscard]] bool IsLagging(const pb::CopyStatus& status, TimePoint request_time) const;
+  [[nodiscard]] bool IsLagging(const pb::CopyStatus& status, TimePoint request_time) const {
+    return Lsn::FromValue(status.scl()) < GetExpectedLsn(status, request_time);
+  }
+  // The last such record, or Lsn().
+  [[nodiscard]] Lsn GetExpectedLsn(const pb::CopyStatus& status, TimePoint request_time) const;
   // True if `status` lacks a durable record, and IsLagging has no sample of every node to judge it by.
   [[nodiscard]] bool IsLagUnknown(const pb::CopyStatus& status, TimePoint request_time) const;
 

@@ -55,7 +55,9 @@ void NodeMonitor::RunPeriodicPolls(Link& link) {
   while (true) {
     const TimePoint start_time = GetTime();
     if (!link.node.record.is_removed()) {
-      absl::Status status = PollNode(link, link.client, {});
+      pb::NodeStatusRequest request;
+      if (leadership_.IsActive()) state_.AddCatchUpTargets(link.node, request);
+      absl::Status status = PollNode(link, link.client, std::move(request));
       if (!status.ok() && !absl::IsDeadlineExceeded(status)) {
         // A reset connection does not mean that the process is gone.
         status = PollNode(link, link.client, {});

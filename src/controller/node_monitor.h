@@ -7,6 +7,7 @@
 
 #include "controller/cluster_state.h"
 #include "controller/controller_options.h"
+#include "controller/leadership.h"
 #include "controller/membership_change.h"
 #include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
@@ -16,7 +17,7 @@ namespace hexad::controller {
 // Polls the storage nodes, and records their replies and failures in ClusterState. Used on the controller's loop only.
 //
 // Each node has two fibers. Only the periodic poll can declare it down: the other one may make it read etcd, so its
-// failure or delay may be etcd's.
+// failure or delay may be etcd's. The active controller's periodic poll also tells the node which of its copies lag.
 //
 // On a path that drops large packets, a snapshot stalls its connection. So after one has timed out, the node's
 // snapshots use a separate connection. If one times out there while the node answers polls, the node reads etcd
@@ -25,8 +26,12 @@ class NodeMonitor {
  public:
   // `reply_observer` runs after each reply has been recorded, and must not suspend.
   NodeMonitor(Environment& environment, ClusterState& state, const ControllerOptions& options,
-              std::function<void(const Node&)> reply_observer)
-      : environment_(environment), state_(state), options_(options), reply_observer_(std::move(reply_observer)) {}
+              const Leadership& leadership, std::function<void(const Node&)> reply_observer)
+      : environment_(environment),
+        state_(state),
+        options_(options),
+        leadership_(leadership),
+        reply_observer_(std::move(reply_observer)) {}
 
   // Starts polling the nodes that have appeared in the state.
   void MonitorNewNodes();
@@ -64,6 +69,7 @@ class NodeMonitor {
   Environment& environment_;
   ClusterState& state_;
   const ControllerOptions& options_;
+  const Leadership& leadership_;
   const std::function<void(const Node&)> reply_observer_;
   std::map<std::string, Link> links_;
   // Requests in flight for Link::omits_next_snapshot.

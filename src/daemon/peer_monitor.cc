@@ -1,6 +1,7 @@
 #include "daemon/peer_monitor.h"
 
 #include <algorithm>
+#include <map>
 
 #include "daemon/etcd/member_records.h"
 #include "runtime/fiber.h"
@@ -33,13 +34,13 @@ std::vector<Peer> ListPeers(const ClusterConfig& config, const MemberRecords& re
 }
 
 // A controller may send no request to another, but the TLS handshake shows that it runs.
-bool IsHealthy(Network& network, const Peer& peer) {
+bool IsHealthy(Network& network, const Peer& peer, std::map<std::string, HttpClient>& etcd_clients) {
   const TimePoint deadline = GetTime() + kProbeTimeout;
   if (!peer.is_etcd_member) return network.Connect(peer.address, deadline).ok();
   // A linearizable read of the key "/" needs a majority.
   const absl::StatusOr<HttpResponse> response =
-      HttpClient(network, peer.address)
-          .SendRequest({"POST", "/v3/kv/range", "application/json", R"({"key":"Lw=="})"}, deadline);
+      etcd_clients.try_emplace(peer.address, network, peer.address)
+          .first->second.SendRequest({"POST", "/v3/kv/range", "application/json", R"({"key":"Lw=="})"}, deadline);
   return response.ok() && response->status_code == 200;
 }
 
@@ -47,12 +48,14 @@ bool IsHealthy(Network& network, const Peer& peer) {
 
 void MonitorPeers(Network& network, ClusterClient& client,
                   const std::function<void(std::vector<std::string>)>& report) {
+  // By address. They keep their connections, as a handshake costs more than many reads.
+  std::map<std::string, HttpClient> etcd_clients;
   for (MemberRecords records;; Sleep(kProbePeriod)) {
     records = LoadMemberRecords(client.GetEtcd(), GetTime() + kProbeTimeout).value_or(records);
     const std::vector<Peer> peers = ListPeers(client.GetConfig(), records);
     std::vector<std::string> unhealthy_names;
     RunConcurrently(peers.size(), peers.size(), [&](size_t index) {
-      if (!IsHealthy(network, peers[index])) unhealthy_names.push_back(peers[index].name);
+      if (!IsHealthy(network, peers[index], etcd_clients)) unhealthy_names.push_back(peers[index].name);
     });
     std::ranges::sort(unhealthy_names);
     report(std::move(unhealthy_names));

@@ -45,10 +45,12 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.ReplaceCopyRequest", kOperator},
 };
 
-// A node installs the memberships in a snapshot as if it had read them from etcd, and discards log up to a base.
+// A node installs the memberships in a snapshot as if it had read them from etcd, discards log up to a base, and
+// compares its copies less often if it is told which lag.
 bool ChangesCopies(std::string_view body) {
   pb::NodeStatusRequest request;
-  return !ParseMessage(body, request).ok() || !request.snapshot().empty() || !request.log_only_bases().empty();
+  return !ParseMessage(body, request).ok() || !request.snapshot().empty() || !request.log_only_bases().empty() ||
+         request.has_all_catch_up_targets();
 }
 
 bool IsPermitted(HolderKind kind, std::string_view type_name, std::string_view body) {

@@ -21,6 +21,8 @@ constexpr size_t kTrimPeriodCount = 16;
 // are this many times rarer.
 constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
+// They are also that rare for this many periods after a controller has listed the copies that lag.
+constexpr int kTargetValidityPeriodCount = 3;
 // A copy that needs only one source connects to one more peer after each such delay.
 constexpr Duration kConnectionHedgeDelay = 25ms;
 // A round that waits for a silent peer notices a new target within this time. A recovery may be waiting for it.
@@ -128,7 +130,7 @@ void Gossip::Start() {
   log_trimmer_.Start();
   RepairIncompleteCopies();
   Spawn([this] {
-    while (true) {
+    for (size_t period_count = 1;; ++period_count) {
       Sleep(options_.gossip_period);
       for (const auto& [segment, copy] : store_.GetCopies()) {
         if (IsIncomplete(*copy)) StartRounds(copy, Lsn());
@@ -136,7 +138,8 @@ void Gossip::Start() {
       TrimLogOnlyCopies();
       // Each comparison is likely to open a connection, whose handshake and buffers would dominate an idle node's cost.
       const bool is_idle = ++idle_period_count_ > std::max(store_.GetCopies().size(), kMinIdlePeriodCount);
-      if (!is_idle || idle_period_count_ % kIdleSlowdown == 0) Spawn([this] { CompareWithNextPeer(); });
+      const bool has_targets = GetTime() - kTargetValidityPeriodCount * options_.gossip_period < target_list_time_;
+      if ((!is_idle && !has_targets) || period_count % kIdleSlowdown == 0) Spawn([this] { CompareWithNextPeer(); });
     }
   });
 }
@@ -218,6 +221,7 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
     const auto entry = store_.GetCopies().find(segment);
     if (entry != store_.GetCopies().end()) entry->second->urgency_deadline = GetTime() + kUrgencyDuration;
   }
+  if (request.has_all_catch_up_targets()) target_list_time_ = GetTime();
   for (const pb::NodeStatusRequest::CatchUpTarget& target : request.catch_up_targets()) {
     const auto entry = store_.GetCopies().find(target.segment());
     if (entry != store_.GetCopies().end()) RequestRecords(entry->second, Lsn::FromValue(target.lsn()));

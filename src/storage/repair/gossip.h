@@ -20,7 +20,7 @@ namespace hexad::storage {
 //
 // A copy that needs any of this runs rounds in a fiber of its own. A round compares it with its peers until it has
 // found a source, and pulls what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in
-// each gossip period.
+// each gossip period, and in few of them while a controller tells it which copies lag.
 //
 // Log-only copies ask their peers only if no controller supplies their bases. In a site outage each node gets dozens at
 // once, and the handshakes with all their peers would stop commits. See journal/decisions/storms.md.
@@ -80,6 +80,8 @@ class Gossip {
   LogTrimmer log_trimmer_{store_};
   std::map<std::string, Semaphore> connection_attempts_by_site_;
   size_t idle_period_count_ = 0;
+  // Of the last request with NodeStatusRequest.has_all_catch_up_targets.
+  TimePoint target_list_time_ = TimePoint::min();
   uint64_t fetched_bytes_ = 0;
 };
 

@@ -106,6 +106,29 @@ class StormTest : public testing::Test {
   size_t commit_count_ = 0;
 };
 
+TEST_F(StormTest, HealthyNodesRarelyConnectToEachOther) {
+  RunTest([&] {
+    size_t connection_count = 0;
+    cluster_->GetSimulator().GetNetwork().SetConnectObserver([&](const Host& source, const std::string&,
+                                                                 bool is_start) {
+      connection_count += is_start && std::ranges::count(cluster_->GetNodes(), source.name, &Machine::name) > 0 ? 1 : 0;
+    });
+    CommitUntil([end_time = GetTime() + 10s] { return GetTime() > end_time; }, 15s);
+    cluster_->GetSimulator().GetNetwork().SetConnectObserver(nullptr);
+    EXPECT_LE(connection_count, 2 * cluster_->GetNodes().size());
+  });
+}
+
+TEST_F(StormTest, ControllerTellsNodeOfEveryTailThatItHasMissed) {
+  RunTest([&] {
+    Sleep(2s);
+    cluster_->SetLinksBlocked({&cluster_->GetMachine("writer")}, {&cluster_->GetMachine("b3")}, true);
+    ASSERT_EQ(CommitToSegments(0, 1), absl::OkStatus());
+    ASSERT_TRUE(WaitUntil([&] { return FetchClusterStatus().lagging_copy_count() > 0; }, 5s));
+    EXPECT_TRUE(WaitUntil([&] { return FetchClusterStatus().lagging_copy_count() == 0; }, 3s));
+  });
+}
+
 TEST_F(StormTest, LogOnlyVotersJoinInGroupsWithoutPausingCommits) {
   RunTest([&] {
     SetSiteIsolated(true);
