@@ -130,7 +130,8 @@ void Gossip::Start() {
   log_trimmer_.Start();
   RepairIncompleteCopies();
   Spawn([this] {
-    for (size_t period_count = 1;; ++period_count) {
+    // The random start spreads the comparisons of nodes that have started together.
+    for (size_t period_count = store_.GetIncarnation() % kIdleSlowdown;; ++period_count) {
       Sleep(options_.gossip_period);
       for (const auto& [segment, copy] : store_.GetCopies()) {
         if (IsIncomplete(*copy)) StartRounds(copy, Lsn());

@@ -108,6 +108,7 @@ class StormTest : public testing::Test {
 
 TEST_F(StormTest, HealthyNodesRarelyConnectToEachOther) {
   RunTest([&] {
+    Sleep(2s);
     size_t connection_count = 0;
     cluster_->GetSimulator().GetNetwork().SetConnectObserver([&](const Host& source, const std::string&,
                                                                  bool is_start) {
@@ -122,7 +123,7 @@ TEST_F(StormTest, HealthyNodesRarelyConnectToEachOther) {
 TEST_F(StormTest, ControllerTellsNodeOfEveryTailThatItHasMissed) {
   RunTest([&] {
     Sleep(2s);
-    cluster_->SetLinksBlocked({&cluster_->GetMachine("writer")}, {&cluster_->GetMachine("b3")}, true);
+    cluster_->SetLinksBlocked({&writer_->GetMachine()}, {&cluster_->GetMachine("b3")}, true);
     ASSERT_EQ(CommitToSegments(0, 1), absl::OkStatus());
     ASSERT_TRUE(WaitUntil([&] { return FetchClusterStatus().lagging_copy_count() > 0; }, 5s));
     EXPECT_TRUE(WaitUntil([&] { return FetchClusterStatus().lagging_copy_count() == 0; }, 3s));
