@@ -100,8 +100,12 @@ void AddUpCommand(CLI::App& group) {
       ->required();
   up.add_option("--nodes-per-site", options->nodes_per_site, "Storage nodes in each site [4]")
       ->check(CLI::Range(2, 1000));
-  up.add_flag("--log-nodes,!--no-log-nodes", options->has_log_nodes,
-              fmt::format("Commit through nine log nodes [from {} storage nodes on]", kMinDataNodesForLogNodes));
+  CLI::Option* log_nodes = up.add_flag_callback(
+      "--log-nodes", [options] { options->has_log_nodes = true; },
+      fmt::format("Commit through nine log nodes [from {} storage nodes on]", kMinDataNodesForLogNodes));
+  up.add_flag_callback(
+        "--no-log-nodes", [options] { options->has_log_nodes = false; }, "Do without them")
+      ->excludes(log_nodes);
   up.add_option("--replicas", options->replica_count, "Servers besides the writer [5]")->check(CLI::Range(0, 15));
   up.add_option("--proxies", options->proxy_count,
                 "Session proxies, one in a site; also adds them to an existing cluster [1]")
