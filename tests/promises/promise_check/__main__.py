@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--base-port", type=int, help="the cluster's first port (any free range)")
     parser.add_argument("--exhaustive", action="store_true", help="continue until every kind of fault has run")
     parser.add_argument("--small", action="store_true", help="use the fewest processes and connections, for few cores")
+    parser.add_argument("--log-nodes", action="store_true", help="add log nodes, and their scenarios")
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--dsn", help="record on these existing servers and inject no faults: the output of hexad dsn")
@@ -106,6 +107,7 @@ def run_seed(arguments: argparse.Namespace, seed: int, duration: float, output_d
         arguments.exhaustive,
         arguments.small,
         arguments.proxy,
+        arguments.log_nodes,
     )
     start = time.monotonic()
     if arguments.dsn:

@@ -23,6 +23,7 @@ class Process(NamedTuple):
     site: str
     host: str
     port: int
+    is_log_node: bool
 
 
 def read_stat_fields(task_directory: Path) -> list[str]:
@@ -93,7 +94,8 @@ class Cluster:
         for kind in ("storage", "server", "controller", "etcd") + ("proxy",) * uses_proxies:
             for table in cluster_file[kind]:
                 name, host = table["name"], table.get("host", "127.0.0.1")
-                self.processes[name] = Process(name, kind, table["site"], host, table.get("port", 0))
+                is_log_node = table.get("role") == "log"
+                self.processes[name] = Process(name, kind, table["site"], host, table.get("port", 0), is_log_node)
         self._started = set(self.processes)
         if "--netns" in flags:
             for site in SITES:
@@ -118,6 +120,10 @@ class Cluster:
             for process in self.processes.values()
             if kind in (None, process.kind) and site in (None, process.site)
         ]
+
+    def select_nodes(self, are_log_nodes: bool, site: str | None = None) -> list[str]:
+        names = self.select_names("storage", site)
+        return [name for name in names if self.processes[name].is_log_node == are_log_nodes]
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / name / "data"

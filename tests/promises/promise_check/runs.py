@@ -33,6 +33,7 @@ class RunOptions:
     is_exhaustive: bool = False
     is_small: bool = False
     uses_proxies: bool = False
+    has_log_nodes: bool = False
 
 
 def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[str]:
@@ -64,6 +65,7 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         choices |= {"--set=server.session_thread_count=": ["2"], "--set=server.network_thread_count=": ["1"]}
         choices |= {f"--set={kind}.max_spin_duration=": ["0us"] for kind in ("storage", "server", "controller")}
     flags = [prefix + generator.choice(values) for prefix, values in choices.items()]
+    flags += ["--log-nodes"] * options.has_log_nodes
     return flags + ([f"--base-port={options.base_port}"] if options.base_port else [])
 
 

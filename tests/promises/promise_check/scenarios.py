@@ -71,7 +71,7 @@ def lose_etcd(operator: Operator, generator: random.Random) -> None:
 
 
 def move_copies(operator: Operator, generator: random.Random) -> None:
-    node = generator.choice(operator.cluster.select_names("storage"))
+    node = generator.choice(operator.cluster.select_nodes(are_log_nodes=False))
     with operator.expect("P6", "drain of a node", Requirement.UNINTERRUPTED):
         operator.cluster.require_command("node", "drain", node)
         operator.wait_for_commit()
@@ -161,6 +161,38 @@ def declare_site_lost_with_damaged_tails(operator: Operator, generator: random.R
     operator.resume_all()
     operator.recover_from_damage()
 
+
+def stall_nodes_in_site_outage(operator: Operator, generator: random.Random) -> None:
+    """From the start of the outage, a data node and a log node stall in turn, beyond the silence timeout."""
+    cluster = operator.cluster
+    writer_site = cluster.processes[operator.get_writer()].site
+    site = generator.choice([other for other in SITES if other != writer_site])
+    other_sites = [other for other in SITES if other != site]
+    with operator.expect("P2", "stalled nodes in a site outage", Requirement.UNINTERRUPTED):
+        cluster.apply_action("kill", cluster.select_names(site=site))
+        for are_log_nodes in generator.sample([False, True], 2):
+            node = generator.choice(cluster.select_nodes(are_log_nodes, generator.choice(other_sites)))
+            cluster.apply_action("pause", [node])
+            operator.expect_commit("P2", "a stalled node in a site outage")
+            time.sleep((_SILENCE_TIMEOUT + 1) * operator.time_scale)
+            cluster.apply_action("resume", [node])
+
+
+def change_commit_path(operator: Operator, generator: random.Random) -> None:
+    """Stops using the log segment, commits while the log nodes are down, and uses it again."""
+    cluster = operator.cluster
+    cluster.require_command("node", "drain", "--log-nodes")
+    cluster.require_command("switchover")
+    operator.expect_commit("P3", "a switchover from the log segment")
+    cluster.apply_action(generator.choice(["kill", "cut_power"]), cluster.select_nodes(are_log_nodes=True))
+    expect_commits(operator, "P2", "drained log nodes down", 2)
+    operator.resume_all()
+    cluster.require_command("node", "drain", "--log-nodes", "--cancel")
+    operator.wait_for_health()
+    cluster.require_command("switchover")
+
+
+LOG_SCENARIOS: list[Scenario] = [stall_nodes_in_site_outage, change_commit_path]
 
 SCENARIOS: list[Scenario] = [
     lose_site,

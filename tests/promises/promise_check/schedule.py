@@ -11,7 +11,7 @@ from typing import TypeVar
 from .cluster import SITES
 from .episode import Episode, Fault, Steps
 from .runbook import Operator
-from .scenarios import SCENARIOS, Scenario
+from .scenarios import LOG_SCENARIOS, SCENARIOS, Scenario
 
 Item = TypeVar("Item")
 
@@ -30,9 +30,10 @@ class Schedule:
         self._operator = operator
         self._cluster = operator.cluster
         self._random = random.Random(f"schedule/{seed}")
-        self._kind_count = len(set(faults)) + len(SCENARIOS)
+        scenarios = SCENARIOS + (LOG_SCENARIOS if self._cluster.select_nodes(are_log_nodes=True) else [])
+        self._kind_count = len(set(faults)) + len(scenarios)
         self._faults = cycle_shuffled(faults, self._random)
-        self._scenarios = cycle_shuffled(SCENARIOS, self._random)
+        self._scenarios = cycle_shuffled(scenarios, self._random)
 
     def run_episodes(self, duration: float, is_exhaustive: bool) -> None:
         """With `is_exhaustive`, continues beyond `duration` until every fault and scenario has run."""
