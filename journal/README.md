@@ -25,6 +25,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
+- [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
 - [A storage node's reads](decisions/node_reads.md)
@@ -175,6 +176,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Repair and membership
 
+- [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node (open)](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
