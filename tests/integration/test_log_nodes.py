@@ -39,7 +39,7 @@ def test_cluster_gains_and_loses_log_nodes(create_cluster, start_load):
 
 def test_log_voters_are_rebuilt_and_replaced(create_cluster, start_load):
     cluster = create_cluster(nodes_per_site=2, log_nodes=True)
-    assert cluster.list_names("storage")[6:] == LOG_NODES and cluster.get_status()["segment_count"] == 6
+    assert cluster.list_names("storage")[6:] == LOG_NODES
     wait_for_log_segment(cluster, live_voter_count=9, is_in_use=True)
     load = start_load(cluster.dsn)
     cluster.wipe_processes("log-a1")

@@ -46,6 +46,8 @@ TEST(ClusterConfigTest, ErrorNamesLineKeyAndCause) {
       {"port = '7410'", "cluster.toml:37: storage.port: expected an integer from 1 to 65535, got '7410'"},
       {"port = 70000", "storage.port: expected an integer from 1 to 65535, got 70000"},
       {"redo_memory = '1G'", R"(storage.redo_memory: expected a size from "8MiB")"},
+      {"role = 'wal'", R"(storage.role: expected "data" or "log", got "wal")"},
+      {"role = 'log'", "site c has 1 besides its log nodes"},
       {"cache_size = '1GiB'", "storage.cache_size: unknown key"},
       {"directory = '..'", "storage.directory: expected an absolute path"},
       {"log_level = 'verbose'", "storage.log_level: expected one of debug"},
@@ -120,6 +122,28 @@ TEST(ClusterConfigTest, RejectsInvalidProxy) {
 
 TEST(ClusterConfigTest, RefusesNewerFormat) {
   EXPECT_THAT([] { ParseText("format_version = 2\nnew_key = 1\n"); }, ThrowsCommandError("needs a newer hexad"));
+}
+
+ClusterConfig AddNodes(size_t node_count, std::string_view role) {
+  std::string text = CreateMinimalClusterText();
+  for (size_t index = 0; index < node_count; ++index) {
+    text += fmt::format("[[storage]]\nname = 'node-{0}'\nsite = '{1}'\nhost = '198.51.100.{0}'\nrole = '{2}'\n", index,
+                        "abc"[index % 3], role);
+  }
+  return ParseText(text);
+}
+
+TEST(ClusterConfigTest, LogNodesAddNeitherSegmentsNorSpareNodes) {
+  const ClusterConfig config = AddNodes(9, "log");
+  EXPECT_EQ(config.initial_segment_count, 6);
+  EXPECT_THAT(ListRedundancyWarnings(config), testing::Contains(testing::HasSubstr("no third storage node")));
+}
+
+TEST(ClusterConfigTest, AdvisesNineLogNodesFromSixtyDataNodesOn) {
+  EXPECT_EQ(DescribeMissingLogNodes(AddNodes(53, "data")), "");
+  EXPECT_THAT(DescribeMissingLogNodes(AddNodes(54, "data")), testing::HasSubstr("most of the 60 storage nodes"));
+  EXPECT_THAT(DescribeMissingLogNodes(AddNodes(8, "log")), testing::HasSubstr("site c has 2"));
+  EXPECT_EQ(DescribeMissingLogNodes(AddNodes(9, "log")), "");
 }
 
 TEST(ClusterConfigTest, WarnsOfMissingRedundancy) {
