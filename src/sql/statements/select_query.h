@@ -26,6 +26,7 @@ struct SelectQuery {
   // row before the sort, and `sort_keys` and `outputs` take their values as the row.
   std::vector<Expression> sort_inputs;
   bool locks_rows = false;
+  bool skips_locked_rows = false;
   std::optional<Expression> offset;
   std::optional<Expression> limit;
   // The closed scanner of an earlier execution, if any, which saves the next one its allocations.
