@@ -35,8 +35,9 @@ def test_shards_contain_every_fault_once():
         ("asan", ["--seed=2", "--duration=60", "--rate=1000"], None),
         ("tsan", ["--seed=3", "--duration=60", "--rate=500"], None),
         ("release", ["--seed=4", "--duration=60", "--rate=5000", "--proxy"], None),
+        ("release", ["--seed=5", "--duration=60", "--rate=5000", "--log-nodes"], None),
     ],
-    ids=[*(f"release-{shard.number}" for shard in SHARDS), "asan", "tsan", "proxy"],
+    ids=[*(f"release-{shard.number}" for shard in SHARDS), "asan", "tsan", "proxy", "log-nodes"],
 )
 @pytest.mark.timeout(1800)
 def test_promises_hold_under_faults(preset, flags, shard, tmp_path):

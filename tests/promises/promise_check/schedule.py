@@ -41,11 +41,10 @@ class Schedule:
         self._operator = operator
         self._cluster = operator.cluster
         self._random = random.Random(f"schedule/{seed}")
-        scenarios = SCENARIOS + (LOG_SCENARIOS if self._cluster.select_nodes(are_log_nodes=True) else [])
-        own_faults, own_scenarios = shard.select_items(faults), shard.select_items(scenarios)
+        own_faults, own_scenarios = shard.select_items(faults), shard.select_items(SCENARIOS)
         self._required_names = {item.__name__ for item in own_faults} | {item.__name__ for item in own_scenarios}
         self._faults = cycle_shuffled(faults, self._random)
-        self._scenarios = cycle_shuffled(scenarios, self._random)
+        self._scenarios = cycle_shuffled(SCENARIOS, self._random)
         if shard.total > 1:
             # The shard's own kinds come first, and any others follow.
             self._faults = itertools.chain(self._random.sample(own_faults, len(own_faults)), self._faults)
@@ -54,6 +53,9 @@ class Schedule:
     def run_episodes(self, duration: float, is_exhaustive: bool) -> None:
         """With `is_exhaustive`, continues beyond `duration` until each fault and scenario of the shard has run."""
         deadline = time.monotonic() + duration
+        if self._cluster.select_nodes(are_log_nodes=True):
+            for scenario in LOG_SCENARIOS:
+                self._run_scenario(scenario)
         is_scenario_next = False
         while time.monotonic() < deadline or (is_exhaustive and self._required_names - set(self.counts)):
             if is_scenario_next:
