@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::controller {
@@ -204,7 +205,8 @@ std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth
   }
   const MemberSet counted = SelectCountedCopies(segment, health);
   const MemberSet reached = counted & health.SelectReached(*target_lsn);
-  if (!segment.rule.IsNextWriteQuorum(reached)) {
+  const bool skips_catch_up = IsBugInjected("log_change_skips_catch_up") && segment.rule.GetFullCopies() == 0;
+  if (!segment.rule.IsNextWriteQuorum(reached) && !skips_catch_up) {
     AwaitCatchUp(segment, health, counted & ~reached, *target_lsn, awaited);
     return std::nullopt;
   }

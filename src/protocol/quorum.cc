@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "runtime/check.h"
+#include "runtime/injected_bug.h"
 
 namespace hexad {
 
@@ -45,6 +46,7 @@ MemberSet QuorumRule::SelectMembers(absl::FunctionRef<bool(size_t index)> predic
 }
 
 int QuorumRule::CountVotes(MemberSet voters) const {
+  if (IsBugInjected("no_site_limit") && full_copies_ == 0) return std::popcount(voters);
   int vote_count = 0;
   for (const MemberSet site : sites_) vote_count += std::min(std::popcount(voters & site), kMaxVotesPerSite);
   return vote_count;
@@ -53,6 +55,7 @@ int QuorumRule::CountVotes(MemberSet voters) const {
 bool QuorumRule::IsTrustedReadQuorum(const ReadReplies& replies) const {
   const MemberSet verified = replies.verified & ~replies.unverified & ~replies.lost;
   const MemberSet missing = GetMissingVoters(replies);
+  if (IsBugInjected("trust_unverified_log_copies") && full_copies_ == 0) return !HasFourVotes(missing);
   const int max_old_count = std::clamp(kMaxFaultCount - CountVotes(replies.lost & voters_), 0, kMaxSilentFaultCount);
   // Each old copy adds at most one vote to a write quorum that no reply shows, and only an unverified copy can be old.
   return std::min(CountVotes(missing) + max_old_count, CountVotes(voters_ & ~verified)) < kWriteQuorumSize &&

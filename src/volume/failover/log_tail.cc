@@ -48,7 +48,9 @@ absl::StatusOr<std::vector<Lsn>> LogTail::ComputeSegmentLsns(std::vector<Lsn> se
       touched_segments.push_back(segment);
     }
     if (!batch.is_marked) {
-      if (batch.end != chain_end && !IsCutAt(volume_epoch, batch.end)) continue;
+      if (batch.end != chain_end &&
+          (!IsCutAt(volume_epoch, batch.end) || IsBugInjected("recovery_ignores_earlier_cuts")))
+        continue;
       RecordProbe(batch.end == chain_end ? "recovery.cut_closes_batch" : "recovery.log_spans_cut");
     }
     for (const SegmentId segment : std::exchange(touched_segments, {})) segment_lsns[segment] = batch.end;

@@ -142,6 +142,7 @@ class RecoveryAttempt {
   absl::StatusOr<KeptLog> ReadLogTail() {
     LogTail& tail = context_.log_tail;
     if (IsBugInjected("start_from_replica_position")) tail.RaiseStartLsn(state_.commit_lsn.GetLsn());
+    if (IsBugInjected("start_from_opened_epoch")) tail.RaiseStartLsn(GetOpenedLsn(volume_epoch_));
     KeptLog kept{.durable_lsn = tail.GetStartLsn()};
     HEXAD_ASSIGN_OR_RETURN(const std::vector<ChainPoint> points, copies_.ReadChainPoints(kept.durable_lsn));
     uint64_t record_count = 0;
