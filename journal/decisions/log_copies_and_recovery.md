@@ -33,3 +33,14 @@ A previous chunk end is stored with the segment's first record of a distribution
 
 `DistributionChecker` parses the WAL groups that the simulated disks sync, and checks three properties of the design's model without any code of the
 writer or the node: overlapping chunks are identical, no cut is inside a chunk, and a chunk ends at a mark with a write quorum or at a published cut.
+
+Ten bugs of the model that concern recovery and the log's quorums are planted. Random seeds detect nine within 150 seeds. An earlier cut inside the kept log
+occurred in one seed of 500, so that one has a scripted test. Three more were tried for 360 seeds, were not detected, and are not planted:
+
+| Bug | Why it is hidden, by reading | What covers it |
+|---|---|---|
+| A log copy trims across a hole above VDL | The writer skips only batches that already have a write quorum | `LogCopyTest.SclCrossesAHoleOnlyWithADurableVdl` |
+| A log copy is verified without a target | The writer resends the log from VDL on with the target | The code is that of the data segments |
+| A change of the log's voters skips step 4 | A learner has caught up before the change begins, and VDL passes the rest within 50 ms | The same |
+
+The promise check passed with `--log-nodes --exhaustive --small` (seed 11: 57,261 commits under every kind of fault, on an overloaded machine).

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::controller {
@@ -205,8 +204,7 @@ std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth
   }
   const MemberSet counted = SelectCountedCopies(segment, health);
   const MemberSet reached = counted & health.SelectReached(*target_lsn);
-  const bool skips_catch_up = IsBugInjected("log_change_skips_catch_up") && segment.rule.GetFullCopies() == 0;
-  if (!segment.rule.IsNextWriteQuorum(reached) && !skips_catch_up) {
+  if (!segment.rule.IsNextWriteQuorum(reached)) {
     AwaitCatchUp(segment, health, counted & ~reached, *target_lsn, awaited);
     return std::nullopt;
   }

@@ -2,7 +2,6 @@
 
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
-#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "storage/copy/divergence.h"
 
@@ -36,9 +35,6 @@ void LogTrimmer::TrimLog() {
   if (epochs.HasUnloggedReadPoints()) epochs.LogReadPoints();
   Wal& wal = store_.GetWal();
   wal.WaitUntilDurable(wal.GetAppendPosition());
-  if (IsBugInjected("log_acknowledges_past_hole") && copy->chain.GetHoleEnd()) {
-    copy->chain.AdvanceBase(ChainPoint::FromUncountedLsn(*copy->chain.GetHoleEnd()));
-  }
   if (!copy->IsUsable()) return;
   if (base.lsn > copy->chain.GetTail()) RecordProbe("storage.log_base_jump");
   copy->manifest_base = std::max(copy->manifest_base, base);

@@ -128,7 +128,6 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
       target.set_copy_id(segment.counted[index].copy_id);
       target.set_membership_epoch(segment.route->membership_epoch);
       target.set_pgcl(segment.pgcl.GetValue());
-      if (IsBugInjected("log_copy_without_target") && target.segment() == kLogSegment) target.clear_pgcl();
     }
   }
   return targets;

@@ -164,13 +164,16 @@ TEST_P(LogRecoveryTest, KeptLogSpansSeveralCutsThatAreNotPruned) {
     Sleep(200ms);
     scenario_.GetMachine("a0").Pause();
     const Epoch first_epoch = ReadVolumeEpoch().epoch();
-    CommitMarker('c');
     for (int count = 0; count < 3; ++count) {
+      // At most the first has a mark, so the cut ends the distribution batch.
+      CommitMarker('b');
+      CommitMarker('c');
       const TimePoint start_time = GetTime();
       ASSERT_TRUE(RestartWriter());
       EXPECT_LT(GetTime() - start_time, 2s);
       ExpectMarker('c');
     }
+    EXPECT_GT(GetProbeCount("recovery.log_spans_cut"), 0);
     EXPECT_EQ(GetLogStartLsn(ReadVolumeEpoch()).GetEpoch(), first_epoch);
     scenario_.GetMachine("a0").Resume();
     Scenario::StartStoppedMachines(scenario_.GetNodes());

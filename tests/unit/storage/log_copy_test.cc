@@ -85,13 +85,15 @@ TEST_F(LogCopyTest, SclCrossesAHoleOnlyWithADurableVdl) {
   GetMachine(0).GetDisk().GetOptions().sync_latency = {20ms, 20ms};
   RunLogTest([&] {
     StopPeers();
-    const Lsn start = log_end_;
+    SealBatch();
+    const Lsn lsn_in_hole = log_end_;
     SealBatch();
     const Lsn hole_end = log_end_;
     const std::string batch = SealBatch();
     SendChunks({0}, batch);
+    SendDurableLsn({0}, lsn_in_hole);
     Sleep(1s);
-    EXPECT_EQ(GetLogStatus(0).scl(), start.GetValue());
+    EXPECT_EQ(GetLogStatus(0).scl(), lsn_in_hole.GetValue());
     SendDurableLsn({0}, hole_end);
     ASSERT_TRUE(WaitForScl(0, log_end_));
     GetMachine(0).CutPower();
