@@ -169,7 +169,6 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
 
   volume::VolumeOptions& volume = process.server.volume;
   volume.name = process.name;
-  volume.may_use_log_segment = true;
   volume.site = process.site;
   volume.peer_address = process.GetAddress();
   volume.network_thread_count = std::max<size_t>(1, machine.core_count / 4);

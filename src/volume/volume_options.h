@@ -99,10 +99,6 @@ struct VolumeOptions {
   size_t min_wide_message_count = 24;
   Duration max_message_interval = 200us;
 
-  // Lets a recovery open its epoch with the log segment, if the cluster has log nodes. A commit then waits for one
-  // quorum, and not for one of each segment that it touches. Off, and set only by tests, until the promise check has
-  // passed on that path. See journal/decisions/log_segment_writer.md.
-  bool may_use_log_segment = false;
   // The options below apply only with the log segment. The data segments get its records this often.
   Duration mark_interval = 50ms;
   // `max_undurable_bytes` then counts the redo that is not on two copies. Writes also wait while this much redo lacks a

@@ -239,7 +239,7 @@ class RecoveryAttempt {
 
   // Nine voters without a write quorum have no read quorum either, so no later recovery could clear the flag.
   bool ShouldUseLogSegment() {
-    if (!state_.options.may_use_log_segment || !state_.topology.ShouldUseLogSegment()) return false;
+    if (!state_.topology.ShouldUseLogSegment()) return false;
     if (UsesLogSegment(volume_epoch_) || copies_.ReachesLogWriteQuorum()) return true;
     RecordProbe("recovery.log_nodes_unreachable");
     spdlog::warn("committing without the log segment until the next switchover: too few log nodes answer");

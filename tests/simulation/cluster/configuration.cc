@@ -45,7 +45,6 @@ volume::VolumeOptions CreateSmallVolumeOptions() {
   options.max_queue_bytes = 64 * kKiB;
   options.replica_backlog_bytes = 128 * kKiB;
   options.max_batch_bytes = 16 * kKiB;
-  options.may_use_log_segment = true;
   options.max_undistributed_bytes = 2048 * kKiB;
   options.max_undistributed_age = 1500ms;
   options.spare_duration = 1s;

@@ -16,7 +16,6 @@ class LogRecoveryTest : public testing::TestWithParam<uint64_t> {
     ClusterConfiguration configuration = CreateSmallConfiguration();
     configuration.log_nodes_per_site = 3;
     configuration.server_count = 0;
-    configuration.volume.may_use_log_segment = true;
     configuration.volume.max_cut_count = 2;
     return configuration;
   }
