@@ -126,7 +126,9 @@ absl::Status Reconciler::RunRound() {
             PlanLogSegment({state_, options_, *placement_, awaited, GetTime()}, state_.GetSegment(kLogSegment))) {
       HEXAD_RETURN_IF_ERROR(CommitMemberships({*std::move(log_membership)}));
     }
-    HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate({.volume_revision = 0, .new_volume = std::move(volume)}));
+    metadata::ControllerUpdate update{.volume_revision = 0, .new_volume = std::move(volume)};
+    if (options_.restored_volume) update.new_users = options_.restored_volume->users;
+    HEXAD_RETURN_IF_ERROR(leadership_.CommitUpdate(std::move(update)));
     spdlog::info("created the volume with {} segments", state_.GetSegments().size());
   }
   return AnnounceMemberships();
