@@ -296,6 +296,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)

@@ -21,6 +21,12 @@ void CheckStoredLsn(CopySet& copies, const pb::VolumeEpoch& volume_epoch, Segmen
 
 void CheckStoredPages(CopySet& copies, const pb::VolumeEpoch& volume_epoch, SegmentCopy& copy) {
   if (copy.is_diverged) FailDivergedCopy(copies, copy, "an earlier process found that");
+  // An accepted loss of commits can cut below VDL. A log copy stores nothing up to its base, so it starts again empty.
+  if (copy.segment == kLogSegment && copy.IsUsable() && IsVoid(volume_epoch, copy.manifest_base.lsn)) {
+    RecordProbe("storage.log_copy_reset");
+    copy.manifest_base = {};
+    copy.chain = ChunkChain();
+  }
   CheckStoredLsn(copies, volume_epoch, copy, copy.manifest_base.lsn);
   CheckStoredLsn(copies, volume_epoch, copy, copy.pages.GetHighestLsn());
 }

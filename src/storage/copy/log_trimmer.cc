@@ -35,7 +35,7 @@ void LogTrimmer::TrimLog() {
   if (epochs.HasUnloggedReadPoints()) epochs.LogReadPoints();
   Wal& wal = store_.GetWal();
   wal.WaitUntilDurable(wal.GetAppendPosition());
-  if (!copy->IsUsable()) return;
+  if (!copy->IsUsable() || IsVoid(epochs.GetVolumeEpoch(), base.lsn)) return;
   if (base.lsn > copy->chain.GetTail()) RecordProbe("storage.log_base_jump");
   copy->manifest_base = std::max(copy->manifest_base, base);
   copy->chain.AdvanceBase(base);

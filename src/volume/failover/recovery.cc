@@ -200,11 +200,23 @@ class RecoveryAttempt {
     if (!HasConsent(loss)) return cause;
 
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
+    HEXAD_RETURN_IF_ERROR(CheckPagesAreBelow(kept->cut));
     RecordProbe("recovery.accepted_data_loss");
     spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
     RecoveredLog log = OpenLog(*std::move(kept));
     log.volume_epoch.set_data_loss_epoch(log.volume_epoch.epoch());
     return log;
+  }
+
+  // The attempt has waited for the missing nodes, so its replies may be seconds old. If one has returned meanwhile, its
+  // peers have adopted its minimum read point and are fetching its pages, and a cut below those would fail them all.
+  absl::Status CheckPagesAreBelow(Lsn cut) {
+    FencedCopies copies(state_, volume_epoch_, context_.monitor, context_.read_policy,
+                        [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); });
+    HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums());
+    if (context_.min_read_point <= cut) return absl::OkStatus();
+    RecordProbe("recovery.missing_disk_returned");
+    return MakeError(absl::StatusCode::kUnavailable, "a node with pages beyond LSN {} has returned", cut);
   }
 
   [[nodiscard]] bool HasConsent(const pb::DataLoss& loss) const {
