@@ -142,6 +142,7 @@ class RecoveryAttempt {
   absl::StatusOr<KeptLog> ReadLogTail() {
     LogTail& tail = context_.log_tail;
     if (IsBugInjected("start_from_replica_position")) tail.RaiseStartLsn(state_.commit_lsn.GetLsn());
+    if (IsBugInjected("start_from_opened_epoch")) tail.RaiseStartLsn(GetOpenedLsn(volume_epoch_));
     KeptLog kept{.durable_lsn = tail.GetStartLsn()};
     HEXAD_ASSIGN_OR_RETURN(const std::vector<ChainPoint> points, copies_.ReadChainPoints(kept.durable_lsn));
     uint64_t record_count = 0;
@@ -199,11 +200,23 @@ class RecoveryAttempt {
     if (!HasConsent(loss)) return cause;
 
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
+    HEXAD_RETURN_IF_ERROR(CheckPagesAreBelow(kept->cut));
     RecordProbe("recovery.accepted_data_loss");
     spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
     RecoveredLog log = OpenLog(*std::move(kept));
     log.volume_epoch.set_data_loss_epoch(log.volume_epoch.epoch());
     return log;
+  }
+
+  // The attempt has waited for the missing nodes, so its replies may be seconds old. If one has returned meanwhile, its
+  // peers have adopted its minimum read point and are fetching its pages, and a cut below those would fail them all.
+  absl::Status CheckPagesAreBelow(Lsn cut) {
+    FencedCopies copies(state_, volume_epoch_, context_.monitor, context_.read_policy,
+                        [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); });
+    HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums());
+    if (context_.min_read_point <= cut) return absl::OkStatus();
+    RecordProbe("recovery.missing_disk_returned");
+    return MakeError(absl::StatusCode::kUnavailable, "a node with pages beyond LSN {} has returned", cut);
   }
 
   [[nodiscard]] bool HasConsent(const pb::DataLoss& loss) const {
@@ -238,7 +251,7 @@ class RecoveryAttempt {
 
   // Nine voters without a write quorum have no read quorum either, so no later recovery could clear the flag.
   bool ShouldUseLogSegment() {
-    if (!state_.options.may_use_log_segment || !state_.topology.ShouldUseLogSegment()) return false;
+    if (!state_.topology.ShouldUseLogSegment()) return false;
     if (UsesLogSegment(volume_epoch_) || copies_.ReachesLogWriteQuorum()) return true;
     RecordProbe("recovery.log_nodes_unreachable");
     spdlog::warn("committing without the log segment until the next switchover: too few log nodes answer");
