@@ -11,6 +11,14 @@ A statement that the single-table plans can run still uses them, with their shar
 resolves names, `optimizer/`, which builds a tree of nodes, and `executor/`. Both paths use the same expressions, access paths and
 `TableWriter`, so index choice, constraints and row locks exist once.
 
+These are instructions for each ledger statement, from one run of `statement_benchmark` under Cachegrind, less its setup. The later
+figures include the new catalog and foreign keys. The simple queries' increase is spread over binding and name resolution.
+
+| Statements | 9943ee9 | a9bb9c6 |
+|---|---|---|
+| Prepared | 4,700 | 4,700 |
+| Simple queries | 25,100 | 27,900 |
+
 ## Rows
 
 | Option | Cost |
