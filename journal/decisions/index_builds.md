@@ -30,3 +30,9 @@ duplicates only if they remain after the last log.
 
 The index's tree exists before it is complete, so a REPEATABLE READ snapshot that has the tree may lack entries. The last commit creates
 an empty tree as a marker, and a transaction uses the index only if its snapshot has that.
+
+**Measured** at 80ebba6 on 32 cores, three runs (`scripts/bench index --scale 0.3`): a unique index on 3,000,000 entries, under 25,000 row
+changes/s, takes 1.3 to 1.6 s. That is 1.6 to 1.9 times as fast as PostgreSQL, and the target is 2.
+
+**Open.** The longest time without a commit is 16 to 34 ms, but the p99 latency during the build is 104 to 250 ms. The cause is unknown.
+100,000,000 rows have not been tried.

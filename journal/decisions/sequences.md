@@ -21,3 +21,10 @@ transaction ends, so the old counter cannot advance after it has been copied.
 
 `nextval` is volatile, which would have excluded an `INSERT` from deferred locking. A deferred statement may run twice, and for `nextval`
 that only leaves a gap, so it is exempt.
+
+**Measured** at 80ebba6 on 32 cores, three runs each (`scripts/bench identity outbox --scale 0.3 --duration 4`):
+
+| Scenario | Rows/s | Compared | Target |
+|---|---|---|---|
+| Inserts with identity keys, and no balance updates | 176,000 to 215,000 | 96% to 102% of keys that clients make | 90% |
+| 32 workers drain an outbox with `SKIP LOCKED` | 7,300 to 9,000 | 1.0 to 1.1 times PostgreSQL | 2 times: missed, and not yet profiled |
