@@ -1,5 +1,5 @@
 // Drives one storage node's WAL, page store and read path on a real disk, without a network. It updates and reads
-// uniformly chosen rows at fixed rates, and checks every read. journal/decisions/materialization.md has the results.
+// uniformly chosen rows at fixed rates, and checks every read. journal/decisions/delta_files.md has the results.
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -12,6 +12,7 @@
 #include "runtime/system_environment.h"
 #include "storage/copy/chunk_indexer.h"
 #include "storage/copy/manifest.h"
+#include "storage/deltas/delta_writer.h"
 #include "storage/pages/materializer.h"
 #include "storage/service/batch_read.h"
 #include "tools/bench/statistics.h"
@@ -24,18 +25,28 @@ constexpr size_t kRowBytes = 80;
 constexpr size_t kValueOffset = 2;
 constexpr size_t kRowsPerPage = 96;
 constexpr size_t kPagesPerLoadChunk = 32;
+// This fraction of the pages is hot.
+constexpr size_t kHotPageDivisor = 1000;
 constexpr Duration kTickPeriod = 1ms;
 constexpr Epoch kEpoch = 1;
 constexpr double kMegabyte = 1e6;
+// A node with 400 GB of pages, and the default `redo_memory` of a machine with 64 GiB.
+constexpr double kFullNodePageCount = 52e6;
+constexpr double kFullNodeRedoBytes = uint64_t{16} << 30;
 
 struct BenchmarkOptions {
   std::filesystem::path directory = std::filesystem::temp_directory_path();
   size_t page_count = 1'000'000;
-  size_t copy_count = 8;
+  size_t copy_count = 40;
   size_t random_row_bytes = kRowBytes;
   double record_rate = 11'750;
   double read_rate = 5'700;
-  double max_redo_age_seconds = 3.5;
+  // With 0, these two are scaled from those of a full node.
+  double max_redo_age_seconds = 0;
+  size_t redo_mebibytes = 0;
+  size_t update_bytes = sizeof(Lsn);
+  double hot_share = 0;
+  bool uses_deltas = true;
   size_t cache_mebibytes = 0;
   int duration_seconds = 1800;
   int report_seconds = 60;
@@ -93,7 +104,16 @@ pb::Manifest FormatDirectory(Environment& environment, const StorageOptions& opt
 
 StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
   StorageOptions storage;
-  storage.max_redo_age = std::chrono::duration_cast<Duration>(options.max_redo_age_seconds * 1s);
+  const double scale = static_cast<double>(options.page_count) / kFullNodePageCount;
+  const double age_seconds =
+      options.max_redo_age_seconds > 0 ? options.max_redo_age_seconds : scale * (storage.max_redo_age / 1.0s);
+  storage.max_redo_age = std::chrono::duration_cast<Duration>(age_seconds * 1s);
+  storage.redo_memory_bytes =
+      options.redo_mebibytes > 0 ? options.redo_mebibytes << 20 : static_cast<size_t>(scale * kFullNodeRedoBytes);
+  if (!options.uses_deltas) storage.max_delta_file_count = 0;
+  // A count for each `max_redo_age`, so it is scaled with that.
+  storage.min_deferred_page_count =
+      storage.min_deferred_page_count * storage.max_redo_age / StorageOptions().max_redo_age;
   return storage;
 }
 
@@ -106,7 +126,9 @@ class NodeBenchmark {
         store_(environment, storage_options_, FormatDirectory(environment, storage_options_)),
         cache_(options.cache_mebibytes << 20),
         indexer_(store_, storage_options_),
-        materializer_(store_, cache_, storage_options_, environment.CreateEventLoop("materializer")),
+        background_loop_(environment.CreateEventLoop("materializer")),
+        materializer_(store_, cache_, storage_options_, background_loop_),
+        delta_writer_(store_, background_loop_, [] { return true; }),
         executor_(store_, cache_),
         builders_(options.copy_count),
         pages_(options.page_count) {
@@ -118,6 +140,7 @@ class NodeBenchmark {
     }
     indexer_.Start();
     materializer_.Start();
+    delta_writer_.Start();
   }
 
   void LoadPages() {
@@ -134,6 +157,8 @@ class NodeBenchmark {
       while (materializer_.GetAcknowledgementDelay() > 0ns) Sleep(storage_options_.maintenance_period);
     }
     while (store_.GetIndexedBytes() > 0) Sleep(storage_options_.maintenance_period);
+    fmt::print(stderr, "loading {} pages wrote {} page images and {} bytes of delta files\n", pages_.size(),
+               store_.GetManifests().GetPageWriteCount(), delta_writer_.GetWrittenBytes());
   }
 
   void RunLoad() {
@@ -193,10 +218,12 @@ class NodeBenchmark {
   void UpdateRow() {
     std::string value;
     AppendFixed(last_lsn_ + 1, value);
+    while (value.size() < options_.update_bytes) value += static_cast<char>(random_());
     std::string operations;
     AppendSpliceCell(operations, GetRowIndex(last_lsn_ + 1), kValueOffset, value.size(), value);
     record_bytes_ = RedoIndex::GetRecordBytes({.operations = operations});
-    AddRecord(random_() % pages_.size(), operations);
+    const bool is_hot = std::bernoulli_distribution(options_.hot_share)(random_);
+    AddRecord(random_() % (is_hot ? pages_.size() / kHotPageDivisor : pages_.size()), operations);
   }
 
   void AppendChunks() {
@@ -254,7 +281,8 @@ class NodeBenchmark {
       Sleep(500ms);
       uint64_t live_bytes = 0;
       for (const CopyPointer& copy : copies_) live_bytes += copy->pages.GetLiveBytes();
-      const double disk_ratio = static_cast<double>(MeasurePageFileBytes()) / static_cast<double>(live_bytes);
+      const double disk_ratio =
+          static_cast<double>(MeasurePageFileBytes() + store_.GetDeltaFileBytes()) / static_cast<double>(live_bytes);
       samples_.max_disk_ratio = std::max(samples_.max_disk_ratio, disk_ratio);
       samples_.max_backlog_bytes = std::max(samples_.max_backlog_bytes, store_.GetIndexedBytes());
     }
@@ -302,7 +330,9 @@ class NodeBenchmark {
   CopyStore store_;
   PageCache cache_;
   ChunkIndexer indexer_;
+  EventLoop& background_loop_;
   Materializer materializer_;
+  DeltaWriter delta_writer_;
   BatchReadExecutor executor_;
   std::vector<CopyPointer> copies_;
 
@@ -318,7 +348,7 @@ class NodeBenchmark {
 
 int RunCommand(int argc, char** argv) {
   BenchmarkOptions options;
-  CLI::App app("Measures one storage node whose page writes carry about one record each, and prints CSV");
+  CLI::App app("Measures one storage node under sparse updates, and prints CSV");
   app.option_defaults()->always_capture_default();
   app.add_option("--directory", options.directory, "Parent of the temporary files, which take 14 kB for each page")
       ->check(CLI::ExistingDirectory);
@@ -328,8 +358,17 @@ int RunCommand(int argc, char** argv) {
       ->check(CLI::Range(size_t{0}, kRowBytes));
   app.add_option("--record-rate", options.record_rate, "Updates/s")->check(CLI::PositiveNumber);
   app.add_option("--read-rate", options.read_rate, "Cell reads/s")->check(CLI::Range(0, 250'000));
-  app.add_option("--max-redo-age", options.max_redo_age_seconds, "Seconds. Scale it down with --pages")
+  app.add_option("--max-redo-age", options.max_redo_age_seconds,
+                 "Seconds. By default 60, scaled from 400 GB to --pages")
       ->check(CLI::PositiveNumber);
+  app.add_option("--redo-memory", options.redo_mebibytes, "In MiB. By default 16 GiB, scaled likewise")
+      ->check(CLI::Range(1, 16384));
+  app.add_option("--update-bytes", options.update_bytes,
+                 "What an update writes. With 32, a record is as large as the ledger's")
+      ->check(CLI::Range(sizeof(Lsn), kRowBytes - kValueOffset));
+  app.add_option("--hot-share", options.hot_share, "The share of the updates that go to a thousandth of the pages")
+      ->check(CLI::Range(0., 1.));
+  app.add_flag("--deltas,!--no-deltas", options.uses_deltas, "Whether the node may write delta files");
   app.add_option("--cache", options.cache_mebibytes, "The node's page cache, in MiB");
   app.add_option("--duration", options.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--report", options.report_seconds, "Seconds for each line")->check(CLI::PositiveNumber);

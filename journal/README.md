@@ -16,6 +16,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A lower bound for recovery, and consent to a loss](decisions/commit_lsn_in_etcd.md)
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
+- [Delta files and long snapshots](decisions/delta_files.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)
 - [Freeing a dropped tree](decisions/dropping_a_tree.md)
@@ -30,6 +31,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
+- [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
 - [A storage node's reads](decisions/node_reads.md)
@@ -298,6 +300,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)

@@ -71,9 +71,11 @@ struct VolumeOptions {
   Duration connection_refresh_interval = 10ms;
 
   // Older snapshots no longer hold back collection, and fail if they need a collected page version.
-  Duration max_snapshot_age = 60s;
+  Duration max_snapshot_age = 1h;
   // A replica that is detached, or that followed the previous writer, holds back collection for this long.
   Duration replica_grace_period = 3s;
+  // A silent replica's last report holds it back for this long, while every node has room for long snapshots.
+  Duration silent_replica_timeout = 15s;
 
   // Writes wait while this much redo lacks a quorum.
   size_t max_undurable_bytes = size_t{64} << 20;
@@ -99,10 +101,6 @@ struct VolumeOptions {
   size_t min_wide_message_count = 24;
   Duration max_message_interval = 200us;
 
-  // Lets a recovery open its epoch with the log segment, if the cluster has log nodes. A commit then waits for one
-  // quorum, and not for one of each segment that it touches. Off, and set only by tests, until the promise check has
-  // passed on that path. See journal/decisions/log_segment_writer.md.
-  bool may_use_log_segment = false;
   // The options below apply only with the log segment. The data segments get its records this often.
   Duration mark_interval = 50ms;
   // `max_undurable_bytes` then counts the redo that is not on two copies. Writes also wait while this much redo lacks a

@@ -21,6 +21,12 @@ void CheckStoredLsn(CopySet& copies, const pb::VolumeEpoch& volume_epoch, Segmen
 
 void CheckStoredPages(CopySet& copies, const pb::VolumeEpoch& volume_epoch, SegmentCopy& copy) {
   if (copy.is_diverged) FailDivergedCopy(copies, copy, "an earlier process found that");
+  // An accepted loss of commits can cut below VDL. A log copy stores nothing up to its base, so it starts again empty.
+  if (copy.segment == kLogSegment && copy.IsUsable() && IsVoid(volume_epoch, copy.manifest_base.lsn)) {
+    RecordProbe("storage.log_copy_reset");
+    copy.manifest_base = {};
+    copy.chain = ChunkChain();
+  }
   CheckStoredLsn(copies, volume_epoch, copy, copy.manifest_base.lsn);
   CheckStoredLsn(copies, volume_epoch, copy, copy.pages.GetHighestLsn());
 }
@@ -34,6 +40,12 @@ void CheckRedundantChunk(CopySet& copies, SegmentCopy& copy, const Chunk& chunk)
   FailDivergedCopy(copies, copy,
                    fmt::format("its chain ends at LSN {}, within the log's chunk from {} to {}", copy.chain.GetTail(),
                                chunk.previous, chunk.end));
+}
+
+void CheckDeltaRecordCount(CopySet& copies, const pb::VolumeEpoch& volume_epoch, SegmentCopy& copy, ChainPoint begin,
+                           const Delta& delta) {
+  if (!IsCounted(volume_epoch, begin.lsn) || begin.record_count + delta.record_count == delta.end.record_count) return;
+  FailDivergedCopy(copies, copy, fmt::format("its record count at LSN {} differs from a peer's", begin.lsn));
 }
 
 void CheckChain(CopySet& copies, SegmentCopy& copy) {

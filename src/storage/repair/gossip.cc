@@ -21,6 +21,8 @@ constexpr size_t kTrimPeriodCount = 16;
 // are this many times rarer.
 constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
+// They are also that rare for this many periods after a controller has listed the copies that lag.
+constexpr int kTargetValidityPeriodCount = 3;
 // A copy that needs only one source connects to one more peer after each such delay.
 constexpr Duration kConnectionHedgeDelay = 25ms;
 // A round that waits for a silent peer notices a new target within this time. A recovery may be waiting for it.
@@ -116,20 +118,22 @@ const pb::Copy* FindCopyOnNode(const QuorumRule& rule, const pb::Copy& other_cop
 }  // namespace
 
 Gossip::Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
-               const Materializer& materializer)
+               DeltaWriter& delta_writer, const Materializer& materializer, EventLoop& background_loop)
     : store_(store),
       options_(options),
       peers_(peers),
       transfer_(transfer),
       materializer_(materializer),
-      throttle_(store, options) {}
+      throttle_(store, options),
+      delta_transfer_(store, delta_writer, materializer, background_loop, throttle_) {}
 
 void Gossip::Start() {
   // It wakes at every change of the store, and a data node has no copy of the log.
   if (options_.is_log_node) log_trimmer_.Start();
   RepairIncompleteCopies();
   Spawn([this] {
-    while (true) {
+    // The random start spreads the comparisons of nodes that have started together.
+    for (size_t period_count = store_.GetIncarnation() % kIdleSlowdown;; ++period_count) {
       Sleep(options_.gossip_period);
       for (const auto& [segment, copy] : store_.GetCopies()) {
         if (IsIncomplete(*copy)) StartRounds(copy, Lsn());
@@ -137,7 +141,8 @@ void Gossip::Start() {
       TrimLogOnlyCopies();
       // Each comparison is likely to open a connection, whose handshake and buffers would dominate an idle node's cost.
       const bool is_idle = ++idle_period_count_ > std::max(store_.GetCopies().size(), kMinIdlePeriodCount);
-      if (!is_idle || idle_period_count_ % kIdleSlowdown == 0) Spawn([this] { CompareWithNextPeer(); });
+      const bool has_targets = GetTime() - kTargetValidityPeriodCount * options_.gossip_period < target_list_time_;
+      if ((!is_idle && !has_targets) || period_count % kIdleSlowdown == 0) Spawn([this] { CompareWithNextPeer(); });
     }
   });
 }
@@ -221,6 +226,7 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
     const auto entry = store_.GetCopies().find(segment);
     if (entry != store_.GetCopies().end()) entry->second->urgency_deadline = GetTime() + kUrgencyDuration;
   }
+  if (request.has_all_catch_up_targets()) target_list_time_ = GetTime();
   for (const pb::NodeStatusRequest::CatchUpTarget& target : request.catch_up_targets()) {
     const auto entry = store_.GetCopies().find(target.segment());
     if (entry != store_.GetCopies().end()) RequestRecords(entry->second, Lsn::FromValue(target.lsn()));
@@ -423,12 +429,23 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
   // A peer that offers its log and then times out must not rule out a transfer from the others.
   std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
   std::ranges::stable_partition(responsive_peers, [](const PeerCopy& source) { return !source.peer->IsSlow(); });
-  const auto fetch_chunks = [&] {
+  const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
+  const auto has_next_delta = [&](const PeerCopy& peer) {
+    return copy.HasPages() && peer.HasDeltaAfter(copy.chain.GetTail());
+  };
+  const auto fetch_from_each = [&](const auto& is_source, const auto& fetch) {
     for (auto peer = responsive_peers.begin(); peer != responsive_peers.end();) {
-      const bool has_timed_out =
-          peer->HasChunkAfter(copy.chain.GetTail()) && absl::IsDeadlineExceeded(FetchChunks(copy, *peer));
+      const bool has_timed_out = is_source(*peer) && absl::IsDeadlineExceeded(fetch(*peer));
       peer = has_timed_out ? responsive_peers.erase(peer) : std::next(peer);
     }
+  };
+  const auto fetch_chunks = [&] {
+    fetch_from_each(has_next_chunk, [&](const PeerCopy& peer) { return FetchChunks(copy, peer); });
+  };
+  const auto fetch_deltas = [&] {
+    fetch_from_each(has_next_delta, [&](const PeerCopy& peer) {
+      return delta_transfer_.FetchDeltas(store_.FindCopy(copy.segment, copy.id), peer);
+    });
   };
   const auto transfer_pages = [&] {
     const std::vector<PeerCopy> sources = SelectPageSources(copy, rule, responsive_peers);
@@ -436,10 +453,14 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
   };
   // A new copy needs every page. The log may hold them too, but in far more reads: one for each batch ever committed.
   if (copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) transfer_pages();
+  if (copy.state.IsFilling()) fetch_deltas();
   fetch_chunks();
 
-  const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
-  if (std::ranges::none_of(responsive_peers, has_next_chunk) && transfer_pages()) fetch_chunks();
+  if (std::ranges::any_of(responsive_peers, has_next_chunk)) return responsive_peers;
+  if (std::ranges::any_of(responsive_peers, has_next_delta) || transfer_pages()) {
+    fetch_deltas();
+    fetch_chunks();
+  }
   return responsive_peers;
 }
 

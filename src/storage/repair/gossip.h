@@ -10,6 +10,7 @@
 #include "storage/copy/log_trimmer.h"
 #include "storage/pages/materializer.h"
 #include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/delta_transfer.h"
 #include "storage/repair/page_transfer.h"
 #include "storage/repair/peer_directory.h"
 
@@ -20,14 +21,14 @@ namespace hexad::storage {
 //
 // A copy that needs any of this runs rounds in a fiber of its own. A round compares it with its peers until it has
 // found a source, and pulls what it lacks. Nothing is ever pushed. Otherwise, the node makes at most one request in
-// each gossip period.
+// each gossip period, and in few of them while a controller tells it which copies lag.
 //
 // Log-only copies ask their peers only if no controller supplies their bases. In a site outage each node gets dozens at
 // once, and the handshakes with all their peers would stop commits. See journal/decisions/storms.md.
 class Gossip {
  public:
   Gossip(CopyStore& store, const StorageOptions& options, PeerDirectory& peers, PageTransfer& transfer,
-         const Materializer& materializer);
+         DeltaWriter& delta_writer, const Materializer& materializer, EventLoop& background_loop);
 
   void Start();
   // Starts a round now, or after the one that is running. Does not suspend.
@@ -41,7 +42,7 @@ class Gossip {
   // Returns to one comparison in each period. Call when the node may have missed chunks.
   void ResetIdleTime() { idle_period_count_ = 0; }
 
-  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
+  [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_ + delta_transfer_.GetFetchedBytes(); }
 
  private:
   void CompareWithNextPeer();
@@ -64,8 +65,8 @@ class Gossip {
   void AdoptLogOnlyBase(const CopyPointer& copy, ChainPoint base);
   // Suspends if `base` is beyond the chain. Does nothing while another call is suspended.
   void RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base);
-  // Extends the chain from the peers' logs and, where those start too late or the copy is new, from their pages.
-  // Returns `peers`, without those from which a fetch has timed out.
+  // Extends the chain from the peers' logs and, where those start too late or the copy is new, from their deltas or
+  // pages. Returns `peers`, without those from which a fetch has timed out.
   std::vector<PeerCopy> CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers);
   // Fails if a request to `source` does.
   absl::Status FetchChunks(SegmentCopy& copy, const PeerCopy& source);
@@ -77,9 +78,12 @@ class Gossip {
   const Materializer& materializer_;
   // Separate from that of pages, so that a short hole does not wait behind a transfer.
   CatchUpThrottle throttle_;
+  DeltaTransfer delta_transfer_;
   LogTrimmer log_trimmer_{store_};
   std::map<std::string, Semaphore> connection_attempts_by_site_;
   size_t idle_period_count_ = 0;
+  // Of the last request with NodeStatusRequest.has_all_catch_up_targets.
+  TimePoint target_list_time_ = TimePoint::min();
   uint64_t fetched_bytes_ = 0;
 };
 

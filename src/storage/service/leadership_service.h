@@ -23,7 +23,7 @@ class LeadershipService {
           if (std::exchange(last_probe_time_, now) > now - kMaxPolledInterval) ExpectWork(now);
           // The epoch in memory is never behind one that a reply to a fence has reported.
           reply.set_epoch(store_.GetEpochs().GetEpoch());
-          reply.set_has_append_stream(append_stream_count_ > 0);
+          reply.set_has_append_stream(HasAppendStream());
           if (const CopyPointer copy = store_.FindCopy(request.segment(), request.copy_id())) {
             copy->GetStatus(*reply.add_copies());
           }
@@ -31,6 +31,7 @@ class LeadershipService {
         });
   }
 
+  [[nodiscard]] bool HasAppendStream() const { return append_stream_count_ > 0; }
   // Counts an append stream for as long as the result lives.
   [[nodiscard]] auto TrackAppendStream() {
     ++append_stream_count_;
