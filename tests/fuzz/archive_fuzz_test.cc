@@ -89,11 +89,15 @@ TEST(ArchiveFuzz, NoLogEntryYieldsAPlanWhoseSnapshotIsTooNew) {
   entry.add_snapshots()->mutable_usable_from()->set_lsn(20);
   *entry.add_merged_runs() = initial_catalog.log_runs(0);
   entry.set_trim_time_us(1);
+  entry.add_lost_run_ids(1);
   fuzz::RunFuzzer({header.SerializeAsString()}, kIterationCount, [&](std::string_view input) {
     pb::ObjectHeader parsed;
     pb::Catalog catalog = initial_catalog;
     const google::protobuf::LogSilencer silencer;
-    if (!parsed.ParseFromString(std::string(input)) || !ApplyLogObject(parsed, catalog).ok()) return false;
+    if (!parsed.ParseFromString(std::string(input))) return false;
+    if (!ApplyLogObject(parsed, catalog).ok()) {
+      EXPECT_EQ(catalog.SerializeAsString(), initial_catalog.SerializeAsString());
+    }
     for (const RestorableRange& range : ListRestorableRanges(catalog)) {
       const absl::StatusOr<pb::SegmentPlan> plan = PlanSegment(catalog, 0, Lsn::FromValue(range.last.lsn()));
       EXPECT_TRUE(!plan.ok() || plan->snapshot().usable_from().lsn() <= range.last.lsn());
