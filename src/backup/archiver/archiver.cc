@@ -20,7 +20,7 @@ using google::protobuf::util::MessageDifferencer;
 
 // How often in a write period a standby reads the store.
 constexpr int kPollsPerPeriod = 2;
-// How often the active archiver tries to write while it has had nothing to write, or has a backlog.
+// How often in a write period the active archiver checks the spool between two writes.
 constexpr int kWriteAttemptsPerPeriod = 20;
 
 struct Term {
@@ -118,14 +118,23 @@ class Archiver::Components {
       const uint64_t previous_number = GetCatalog().log_number();
       const absl::Status status = term_ ? WriteEntry() : RunStandbyStep();
       FinishStep(status);
-      Duration period = options_.write_period;
-      if (status.ok() && !term_) {
-        period /= kPollsPerPeriod;
-      } else if (status.ok() &&
-                 (GetCatalog().log_number() == previous_number || spool_.GetBytes() >= options_.max_entry_bytes)) {
-        period /= kWriteAttemptsPerPeriod;
+      if (!status.ok()) {
+        wakeup_.Wait(start_time + options_.write_period);
+      } else if (!term_) {
+        wakeup_.Wait(start_time + options_.write_period / kPollsPerPeriod);
+      } else if (GetCatalog().log_number() == previous_number) {
+        wakeup_.Wait(start_time + options_.write_period / kWriteAttemptsPerPeriod);
+      } else {
+        WaitForBacklog(start_time + options_.write_period);
       }
-      wakeup_.Wait(start_time + period);
+    }
+  }
+
+  // Any delay while there is a backlog would bound the archiver's throughput, and the spool would overflow.
+  void WaitForBacklog(TimePoint deadline) {
+    const uint64_t backlog_bytes = std::min<uint64_t>(options_.max_entry_bytes, options_.spool_memory_bytes / 2);
+    while (spool_.GetBytes() < backlog_bytes && GetTime() < deadline) {
+      if (wakeup_.Wait(std::min(deadline, GetTime() + options_.write_period / kWriteAttemptsPerPeriod))) return;
     }
   }
 

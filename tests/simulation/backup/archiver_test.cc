@@ -4,6 +4,7 @@
 #include "backup/format/object_names.h"
 #include "backup/restore_pin.h"
 #include "simulation/backup/archived_cluster.h"
+#include "simulation/known_issue.h"
 
 namespace hexad::simulation {
 namespace {
@@ -136,6 +137,45 @@ TEST_F(ArchiverTest, ReportsAndHealsAGapAfterAFullStore) {
     EXPECT_EQ(source->GetStatus(*source->FindActiveArchiver()).gap_count, 1);
     EXPECT_TRUE(absl::IsOutOfRange(source->CheckRestore({.time_us = lost_time_us}).status()));
     source->CheckRandomRestores(5);
+  });
+}
+
+TEST_F(ArchiverTest, WritesEarlyWhenTheSpoolFills) {
+  options.spool_memory_bytes = 4 << 10;
+  RunScript([&] {
+    const int64_t start_time_us = ArchivedCluster::GetWallTimeUs();
+    const uint64_t first_number = source->OpenArchive().GetCatalog().log_number();
+    source->RunLoad(3s);
+    const int64_t period_count = (ArchivedCluster::GetWallTimeUs() - start_time_us) * 1us / options.write_period;
+    EXPECT_GT(source->OpenArchive().GetCatalog().log_number() - first_number, period_count + 2);
+    source->RequireCurrentBackup();
+    EXPECT_EQ(CountRanges(), 1);
+  });
+}
+
+// The spool overflows again while the archiver waits for a standby to fill the previous gap.
+TEST(KnownIssueTest, DISABLED_SmallSpoolRepeatsBackupGaps) {
+  ExpectRequirement([](uint64_t seed, bool has_trigger) {
+    ClusterConfiguration configuration = CreateSmallConfiguration();
+    configuration.volume.replica_backlog_bytes = 32 << 10;
+    backup::ArchiverOptions options = CreateSmallArchiverOptions();
+    options.spool_memory_bytes = 16 << 10;
+    options.spool_disk_bytes = 32 << 10;
+    options.takeover_timeout = 1s;
+    SimulatedObjectStore store;
+    if (!has_trigger) options.spool_disk_bytes = 16 << 20;
+    ArchivedCluster source(seed, configuration, options, store);
+    uint64_t gap_count = 0;
+    source.Run([&] {
+      source.GetOperator().RequireCommit();
+      source.RequireCurrentBackup();
+      store.options.is_available = false;
+      source.RunLoad(3s);
+      store.options = {};
+      source.RunLoad(9s);
+      gap_count = source.GetProbeCount("backup.gap");
+    });
+    return gap_count <= 1;
   });
 }
 
