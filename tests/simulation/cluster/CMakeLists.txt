@@ -37,6 +37,7 @@ hexad_add_test(simulated_cluster_test
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
+          repeated_restore_test.cc
           log_only_base_test.cc
           log_path_test.cc
           log_recovery_test.cc
@@ -61,3 +62,4 @@ hexad_add_known_issues(simulated_cluster_test
   NewCopyFetchesLogAfterWaitingForTransferSlot RestoredEtcdDelaysFailover
   StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
   WritesWaitForTransferOfWholeSegment OverloadTimesOutEveryCommit)
+hexad_add_known_issues(simulated_cluster_test DiskThatReturnsDuringAcceptedLossFailsEveryCopy)
