@@ -38,6 +38,7 @@ hexad_add_test(simulated_cluster_test
           node_address_test.cc
           failover_progress_test.cc
           repair_progress_test.cc
+          repeated_restore_test.cc
           log_only_base_test.cc
           log_path_test.cc
           log_recovery_test.cc
@@ -65,3 +66,4 @@ hexad_add_known_issues(simulated_cluster_test
 # With about one seed in eight, a commit still gets through.
 set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES
   PASS_REGULAR_EXPRESSION "violated with (every seed|some seeds)")
+hexad_add_known_issues(simulated_cluster_test DiskThatReturnsDuringAcceptedLossFailsEveryCopy)
