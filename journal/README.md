@@ -321,6 +321,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
 - [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
+- [After an accepted loss, an open snapshot read pages of the opened log](bugs/void_snapshot_reads_opened_log.md)
 - [The volume library crashed on invalid calls, or accepted them](bugs/library_accepted_invalid_calls.md)
 - [The volume library could not be linked into a shared object](bugs/library_not_position_independent.md)
 - [A blocked writer behind an MTU fault never sees the switchover request](bugs/mtu_fault_hides_switchover_from_writer.md)

@@ -46,6 +46,23 @@ trigger is 20 ms without a completion.
 find four of them, and scenarios the others. 240 seeds missed the absent mark before a large transaction. That an inherited batch completes no leadership
 round has no test: it never reaches `BatchPacer`, which holds the rounds.
 
+## Measurements
+
+One otherwise idle virtual machine with 32 cores, data on tmpfs, TLS on, one replica, 13 million cached accounts through the proxy, 6 s for each load, every load verified.
+Three clusters of each version, alternating with 9943ee9; each had two loads at the fixed rate. The host took more CPU time away in the first runs than in the last.
+
+| | 9943ee9 | With this change |
+|---|---|---|
+| 600 nodes, 250,000 row changes/s offered: thousands achieved | 144, 155; 152, 129; 213, 202 | 250, 250; 250, 251; 250, 248 |
+| The same: p99, ms | 1,409 to 4,027 | 10.0, 19.5; 45, 115; 12.2, 10.5 |
+| 600 nodes: capacity, thousands | 155, 101, 207 | 422, 379, 417 |
+| 12 nodes without log nodes: capacity, thousands | 760, 1,029, 1,118 | 799, 1,043, 931 |
+| 12 nodes: p99 at 250,000/s, ms | 27, 18; 6.3, 5.7; 6.0, 6.6 | 7.5, 7.9; 6.6, 5.9; 5.5, 6.9 |
+
+So 600 nodes hold the rate, but miss a p99 of 10 ms, and reach 36% to 53% of the capacity of 12 instead of 70%. At the fixed rate the data nodes used about 10 cores, the log nodes
+under one, the sealer's loop 0.5 and the distributor 0.2. At capacity the machine was not full, and the limit has not been found. The same runs injected a failover and a site outage, but
+during the load's warm-up, so those pauses are unmeasured.
+
 ## Not built
 
 - Distribution by log copies. The writer sends each byte twelve times, against six without the log segment.

@@ -40,7 +40,11 @@ LossReport FetchLossReport(ClusterClient& client) {
       const auto& names = status->read_quorum_wait().damaged_nodes();
       report.damaged_nodes.assign(names.begin(), names.end());
     }
-    if (writer != nullptr || !report.damaged_nodes.empty()) return "";
+    if (!report.damaged_nodes.empty()) return "";
+    if (writer != nullptr) {
+      return "the writer refuses writes, and `hexad status` says why. Only a recovery finds missing commits: if disks "
+             "were restored, restart every server";
+    }
     report.loss = FindDataLoss(statuses);
     return report.loss ? "" : "no process reports a missing commit. `hexad status` says why there is no writer";
   });

@@ -36,7 +36,8 @@ class VolumeListener {
   virtual ~VolumeListener() = default;
 
   // The replica is now at `position`, which is at least every earlier position. Unless `is_contiguous`, records
-  // since the previous position were skipped, so cached pages may be stale and must be dropped.
+  // since the previous position were skipped, so cached pages may be stale and must be dropped. If an operator has
+  // accepted a loss of commits, earlier snapshots may be void too: end them, unless EnableAutomaticRestart does.
   virtual void HandleAttachment(Lsn position, bool is_contiguous) = 0;
 
   // Delivers every record after the previous position and up to `position`: whole, durable transactions. Records of

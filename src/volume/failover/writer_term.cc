@@ -39,6 +39,7 @@ void WriterTerm::Run(RedoFollower& follower) {
   RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_, is_deposed_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
+  RestartIfPositionIsVoid(state_, log.volume_epoch);
   std::vector<BatchPointer> kept_batches;
   bool is_contiguous = false;
   RunOnLoop(peer_loop_, [&] {

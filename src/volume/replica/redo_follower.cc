@@ -72,6 +72,14 @@ bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std
          std::ranges::all_of(segment_lsns, [position](Lsn lsn) { return lsn <= position; });
 }
 
+void RestartIfPositionIsVoid(VolumeState& state, const pb::VolumeEpoch& volume_epoch) {
+  const Lsn position = state.commit_lsn.GetLsn();
+  if (!IsVoid(volume_epoch, position) || !state.environment.IsAutomaticRestartEnabled()) return;
+  RecordProbe("replica.void_position");
+  state.environment.RestartProcess(
+      fmt::format("a recovery has discarded LSN {}, which this server has shown", position));
+}
+
 void RedoFollower::Run() {
   absl::Status last_failure;
   while (!is_stopped_) {
@@ -280,6 +288,7 @@ absl::Status RedoFollower::Attach(const pb::ReplicaAttachment& attachment, std::
   std::vector<Lsn> segment_lsns(attachment.segment_lsns().size());
   std::ranges::transform(attachment.segment_lsns(), segment_lsns.begin(), &Lsn::FromValue);
   const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+  RestartIfPositionIsVoid(state_, view->volume->volume_epoch());
   const bool has_tail_records =
       tail.empty() || tail.back().batches.back()->end <= old_position || IsBugInjected("contiguous_below_log_end");
   const bool is_contiguous =

@@ -20,6 +20,10 @@ namespace hexad::volume {
 // Only beyond the fault model does a cut void a server's position.
 bool HasEveryRecord(const pb::VolumeEpoch& volume_epoch, Lsn position, const std::vector<Lsn>& segment_lsns);
 
+// Restarts the process, if it may, once a cut has voided this server's position. Its open snapshots would otherwise
+// read the pages of the opened log from the cache.
+void RestartIfPositionIsVoid(VolumeState& state, const pb::VolumeEpoch& volume_epoch);
+
 // The replica's end of the redo stream: attaches to each writer in turn, feeds the listener, and forwards
 // the redo to other replicas.
 // It belongs to the loop that serves peers, except where a method says otherwise.

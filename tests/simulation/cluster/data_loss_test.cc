@@ -195,6 +195,7 @@ TEST_P(DataLossTest, ReplicaLosesItsCacheAndItsDiscardedSnapshots) {
 
     follower.GetMachine().Resume();
     ASSERT_TRUE(WaitUntil([&] { return follower.GetGapCount() > gap_count; }, 10s));
+    EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("replica.void_position"), 1);
     EXPECT_EQ(ReadMarker(follower), 'a');
     follower.UseVolume([&](volume::Volume& volume) {
       const auto page = std::make_unique<Page>();
