@@ -10,6 +10,8 @@ import subprocess
 import threading
 import time
 
+import psycopg
+
 import harness
 
 JUMP_S = 3
@@ -36,16 +38,16 @@ int clock_gettime(clockid_t clock, struct timespec* result) {
 
 def try_commit(dsn: str) -> bool:
     try:
-        with harness.psycopg.connect(dsn, autocommit=True) as connection:
+        with psycopg.connect(dsn, autocommit=True) as connection:
             connection.execute("INSERT INTO payments VALUES (1)")
         return True
-    except harness.psycopg.Error:
+    except psycopg.Error:
         return False
 
 
-def insert_until_disconnected(connection: harness.psycopg.Connection) -> None:
+def insert_until_disconnected(connection: psycopg.Connection) -> None:
     while not connection.closed:
-        with contextlib.suppress(harness.psycopg.Error):
+        with contextlib.suppress(psycopg.Error):
             connection.execute("INSERT INTO payments VALUES (2)")
 
 
@@ -65,7 +67,7 @@ def restart_writer_with_clock_offset(cluster: harness.Cluster) -> int:
 
 def find_fault(binary: str, is_control: bool) -> str | None:
     with harness.start_cluster(binary, replica_count=2) as cluster:
-        dsn = cluster.get_dsn()
+        dsn = cluster.format_dsn()
         offset_descriptor = restart_writer_with_clock_offset(cluster)
         cluster.open_connection().execute("CREATE TABLE payments (amount int)")
         for _ in range(CLIENT_COUNT):
