@@ -12,8 +12,13 @@
 namespace hexad::storage {
 namespace {
 
-// The WAL is read once in this many periods, and a pass over the files starts this long after the previous one.
+// The WAL is read once in this many periods.
 constexpr int kWalCheckPeriodCount = 10;
+// The pause after a pass over the files is this multiple of its duration, within these numbers of periods. A node with
+// little data would otherwise reread it every few seconds, which is half of its wake-ups while it is idle.
+constexpr int kFilePauseRatio = 8;
+constexpr int kMinFilePausePeriodCount = 10;
+constexpr int kMaxFilePausePeriodCount = 120;
 // A node without writes saves its manifest for no other reason.
 constexpr int kSavePeriodCount = 600;
 // By default this verifies 4 MiB of the WAL a second, or 16 indexes.
@@ -43,9 +48,12 @@ void Scrubber::Start() {
     }
   });
   Spawn([this] {
-    while (true) {
-      Sleep(kWalCheckPeriodCount * options_.scrub_period);
+    for (Duration pass_duration{};;) {
+      Sleep(std::clamp(kFilePauseRatio * pass_duration, kMinFilePausePeriodCount * options_.scrub_period,
+                       kMaxFilePausePeriodCount * options_.scrub_period));
+      const TimePoint start_time = GetTime();
       VerifyFiles();
+      pass_duration = GetTime() - start_time;
     }
   });
   Spawn([this] {
