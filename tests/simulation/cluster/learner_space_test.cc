@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <limits>
 #include <random>
 
 #include "simulation/cluster/cluster_operator.h"
@@ -27,6 +28,8 @@ class LearnerSpaceTest : public testing::Test {
     configuration.node_counts.fill(3);
     configuration.controller.initial_segment_count = kSegmentCount;
     configuration.controller.pages_per_segment = 512;
+    // SetAvailableBytes lowers capacities. Rebalancing would then change the numbers of copies that the tests assume.
+    configuration.controller.repair.rebalance_tolerance = std::numeric_limits<double>::infinity();
     configuration.storage.disk_reserve_bytes = kReserveBytes;
     cluster_.emplace(seed, configuration);
     operator_.emplace(*cluster_);
