@@ -97,6 +97,11 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   options.name = process.name;
   options.site = process.site;
   options.address = process.GetAddress();
+  std::string role = "data";
+  table.ReadString("role", role);
+  if (role != "data" && role != "log")
+    table.RejectKey("role", fmt::format(R"(expected "data" or "log", got {:?})", role));
+  options.is_log_node = role == "log";
   options.redo_memory_bytes = std::min(machine.memory_bytes / 4, 8 * kGibibyte);
   table.ReadSize("redo_memory", options.redo_memory_bytes, 8 * kMebibyte, 16 * kGibibyte);
   table.ReadDuration("max_redo_age", options.max_redo_age);
@@ -164,6 +169,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
 
   volume::VolumeOptions& volume = process.server.volume;
   volume.name = process.name;
+  volume.may_use_log_segment = true;
   volume.site = process.site;
   volume.peer_address = process.GetAddress();
   volume.network_thread_count = std::max<size_t>(1, machine.core_count / 4);
