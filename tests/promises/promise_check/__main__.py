@@ -53,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--exhaustive", action="store_true", help="continue until every kind of fault has run")
     parser.add_argument("--shard", type=parse_shard, default=Shard(), help="the share of those kinds, such as 1/3")
     parser.add_argument("--small", action="store_true", help="use the fewest processes and connections, for few cores")
+    parser.add_argument("--log-nodes", action="store_true", help="add log nodes, and their scenarios")
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--dsn", help="record on these existing servers and inject no faults: the output of hexad dsn")
@@ -116,6 +117,7 @@ def run_seed(arguments: argparse.Namespace, seed: int, duration: float, output_d
         arguments.small,
         arguments.proxy,
         arguments.shard,
+        arguments.log_nodes,
     )
     start = time.monotonic()
     if arguments.dsn:

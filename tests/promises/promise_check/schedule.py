@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeVar
 from .cluster import SITES
 from .episode import Episode, Fault, Steps
 from .runbook import Operator
-from .scenarios import SCENARIOS, Scenario
+from .scenarios import LOG_SCENARIOS, SCENARIOS, Scenario
 
 Item = TypeVar("Item")
 
@@ -53,6 +53,9 @@ class Schedule:
     def run_episodes(self, duration: float, is_exhaustive: bool) -> None:
         """With `is_exhaustive`, continues beyond `duration` until each fault and scenario of the shard has run."""
         deadline = time.monotonic() + duration
+        if self._cluster.select_nodes(are_log_nodes=True):
+            for scenario in LOG_SCENARIOS:
+                self._run_scenario(scenario)
         is_scenario_next = False
         while time.monotonic() < deadline or (is_exhaustive and self._required_names - set(self.counts)):
             if is_scenario_next:
