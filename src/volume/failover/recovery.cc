@@ -142,6 +142,7 @@ class RecoveryAttempt {
   absl::StatusOr<KeptLog> ReadLogTail() {
     LogTail& tail = context_.log_tail;
     if (IsBugInjected("start_from_replica_position")) tail.RaiseStartLsn(state_.commit_lsn.GetLsn());
+    if (IsBugInjected("start_from_opened_epoch")) tail.RaiseStartLsn(GetOpenedLsn(volume_epoch_));
     KeptLog kept{.durable_lsn = tail.GetStartLsn()};
     HEXAD_ASSIGN_OR_RETURN(const std::vector<ChainPoint> points, copies_.ReadChainPoints(kept.durable_lsn));
     uint64_t record_count = 0;
@@ -238,7 +239,7 @@ class RecoveryAttempt {
 
   // Nine voters without a write quorum have no read quorum either, so no later recovery could clear the flag.
   bool ShouldUseLogSegment() {
-    if (!state_.options.may_use_log_segment || !state_.topology.ShouldUseLogSegment()) return false;
+    if (!state_.topology.ShouldUseLogSegment()) return false;
     if (UsesLogSegment(volume_epoch_) || copies_.ReachesLogWriteQuorum()) return true;
     RecordProbe("recovery.log_nodes_unreachable");
     spdlog::warn("committing without the log segment until the next switchover: too few log nodes answer");
