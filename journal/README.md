@@ -23,11 +23,13 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Testing the whole fault model](decisions/fault_model_testing.md)
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
+- [What a storage node does regardless of the load](decisions/idle_costs.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
+- [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
 - [A storage node's reads](decisions/node_reads.md)

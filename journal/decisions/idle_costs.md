@@ -1,0 +1,38 @@
+# What a storage node does regardless of the load
+
+## The problem
+
+With a prototype of the log segment, 600 nodes on one machine used 20 cores at 100,000 row changes/s, nearly as many as at 250,000.
+
+The figures below are from 60 nodes with 40 copies each, as at full size, on tmpfs and on a busy machine. Counts carry over; times do
+not. The scheduler's statistics gave each thread's wake-ups, and `perf` the shares.
+
+## Where it goes
+
+A wake-up costs 50 to 75 µs on this virtual machine, mostly in cache misses, so wake-ups and handshakes are what counts. An idle node woke
+75 to 90 times a second. A frame of the writer adds about four wake-ups, and there are 20 frames a second at any rate.
+
+| Cause, for each node | Before | After |
+|---|---|---|
+| Gossip: a comparison with one peer, nearly always on a new TLS connection of 3.4 ms for both ends | 0.8 connections/s in the simulator. 42% of the node's CPU in its first 40 s, and after each round | @CONN@ connections/s |
+| The scrubber's pass over the files | @SCRUB@ |
+| Polls by three controllers | 6/s | Unchanged |
+| Measuring the backlog | 10/s while redo arrives, 4% of the CPU | Unchanged |
+| Reads of etcd | 0.55/s | Unchanged |
+
+## The changes
+
+1. **The controller tells each node which of its copies lag.** It has every SCL twice a second anyway. A node that is told so compares
+   with a peer only every 10 s, and otherwise as before. A node that had missed the tail of all 40 segments is now complete within 3 s of
+   being seen to lag; the comparisons needed up to a second for each copy.
+2. **The scrubber pauses for eight times as long as its last pass over the files took,** from 5 to 60 s. A full node's pass takes
+   minutes, so it hardly changes there.
+3. **A controller keeps its connections to etcd's members** for its health probes. Its handshakes fell from 24 to 9 ms of CPU a second.
+
+## Rejected, and open
+
+- Fixed gossip partners would reuse connections, but keep 40 open on each node, and find a missed tail no sooner.
+- Writing the WAL on the node's own thread on tmpfs would halve the wake-ups of a frame, and help only benchmarks.
+- While etcd was starved of CPU and answered in seconds, handshakes with its members were half of the nodes' CPU: each periodic read
+  is hedged to every member, and a request that times out loses its connection. A longer hedge delay for a node's whole client would
+  leave too few attempts within its 2 s timeout when a site is silent. A longer one for the periodic reads alone is not built.
