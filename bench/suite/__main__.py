@@ -17,7 +17,8 @@ from types import FrameType
 
 from harness import BINARY, REPOSITORY
 
-from . import fault_scenarios, peer_scenarios, proxy_scenarios, sql_scenarios, table_scenarios, throughput_scenarios
+from . import (fault_scenarios, peer_scenarios, proxy_scenarios, scale_scenarios, sql_scenarios, table_scenarios,
+               throughput_scenarios)
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 
@@ -43,6 +44,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "replicas": throughput_scenarios.measure_replica_cost,
     "failover": fault_scenarios.measure_failover,
     "proxy": proxy_scenarios.measure_proxy,
+    "nodes": scale_scenarios.measure_node_scaling,
     "sql": sql_scenarios.measure_sql,
 }
 MIN_FREE_BYTES = 4 << 30
@@ -58,6 +60,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=int, default=5, help="measured seconds of each run (default 5; 300 counts as sustained)")
     add("--scale", type=float, default=1, help="multiplies every data size (default 1: a million accounts)")
     add("--rate", type=int, default=750_000, help="the target in row changes/s (default 750000)")
+    add("--nodes", type=int, default=60, help="storage nodes of the large cluster of `nodes` (default 60)")
     add("--binary", type=Path, default=BINARY, help="runs the cluster; the load generator stays this build's")
     add("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="passed to `hexad local up`")
     add("--no-peer", action="store_true", help="do not run PostgreSQL")
@@ -70,9 +73,11 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_intermixed_args()
     if unknown_names := [name for name in arguments.scenarios if name not in SCENARIOS]:
         parser.error(f"unknown scenario {unknown_names[0]!r}; expected one of {', '.join(SCENARIOS)}")
-    for name, minimum in (("duration", 1), ("scale", 0.001), ("rate", 300)):
+    for name, minimum in (("duration", 1), ("scale", 0.001), ("rate", 300), ("nodes", 6)):
         if not getattr(arguments, name) >= minimum:
             parser.error(f"--{name} must be at least {minimum}, got {getattr(arguments, name)}")
+    if arguments.nodes % 3:
+        parser.error(f"--nodes must be a multiple of 3, got {arguments.nodes}")
     if malformed_settings := [setting for setting in arguments.set if "=" not in setting]:
         parser.error(f"--set expects TABLE.KEY=VALUE, got {malformed_settings[0]!r}")
     if not arguments.binary.is_file() or not arguments.data.is_dir():
@@ -130,6 +135,7 @@ def main() -> int:
             duration_s=arguments.duration,
             scale=arguments.scale,
             target_rate=arguments.rate,
+            node_count=arguments.nodes,
             settings={key: int(value) if value.isdigit() else {"true": True, "false": False}.get(value, value)
                       for key, value in (setting.split("=", 1) for setting in arguments.set)},
             uses_peer=not arguments.no_peer,

@@ -55,6 +55,7 @@ class Context:
     duration_s: int
     scale: float
     target_rate: int
+    node_count: int
     settings: dict[str, Any]
     uses_peer: bool
     uses_peer_tls: bool

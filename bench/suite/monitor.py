@@ -87,7 +87,7 @@ class ClusterSampler:
         memory_bytes = process.memory_info().rss
         sample.memory_bytes += memory_bytes
         if kind != "server":
-            self.usage.cpu_s["storage" if kind == "storage" else "control"] += cpu_s
+            self.usage.cpu_s["storage" if kind in ("storage", "log") else "control"] += cpu_s
             return
         metrics: dict[str, float] = defaultdict(float)
         for metric_name, value in METRIC_PATTERN.findall(self.cluster.fetch_metrics(name)):
