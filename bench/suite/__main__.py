@@ -17,8 +17,8 @@ from types import FrameType
 
 from harness import BINARY, REPOSITORY
 
-from . import (fault_scenarios, peer_scenarios, proxy_scenarios, scale_scenarios, sql_scenarios, table_scenarios,
-               throughput_scenarios)
+from . import (application_scenarios, fault_scenarios, peer_scenarios, proxy_scenarios, scale_scenarios, sql_scenarios,
+               table_scenarios, throughput_scenarios)
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 
@@ -46,6 +46,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "proxy": proxy_scenarios.measure_proxy,
     "nodes": scale_scenarios.measure_node_scaling,
     "sql": sql_scenarios.measure_sql,
+    "applications": application_scenarios.measure_applications,
 }
 MIN_FREE_BYTES = 4 << 30
 

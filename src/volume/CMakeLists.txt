@@ -16,6 +16,7 @@ hexad_add_library(volume
     failover/log_tail.cc
     failover/missed_redo.cc
     failover/node_survey.cc
+    failover/probe_client.cc
     failover/recovery.cc
     failover/recovery_monitor.cc
     failover/site_silence.cc
