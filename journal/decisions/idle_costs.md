@@ -14,8 +14,8 @@ A wake-up costs 50 to 75 µs on this virtual machine, mostly in cache misses, so
 
 | Cause, for each node | Before | After |
 |---|---|---|
-| Gossip: a comparison with one peer, nearly always on a new TLS connection of 3.4 ms for both ends | 0.8 connections/s in the simulator. 42% of the node's CPU in its first 40 s, and after each round | @CONN@ connections/s |
-| The scrubber's pass over the files | @SCRUB@ |
+| Gossip: a comparison with one peer, nearly always on a new TLS connection of 3.4 ms for both ends | 0.71 connections/s in the simulator. 42% of the node's CPU in its first 40 s, and after each round | 0.095 connections/s |
+| The scrubber's pass over the files | 108 wake-ups/s and 5.8 ms/s in all, on 12 idle nodes with 40 copies each | 51 and 3.7 ms/s, in one run each |
 | Polls by three controllers | 6/s | Unchanged |
 | Measuring the backlog | 10/s while redo arrives, 4% of the CPU | Unchanged |
 | Reads of etcd | 0.55/s | Unchanged |
