@@ -37,6 +37,9 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
     schedule.InjectFaults(random.DrawDuration(1s, 4s));
     cluster_operator.CheckMemoryBounds();
     context.EndFaults();
+    if (random.DrawBoolean(0.15)) {
+      RequireBothCommitPaths(context);
+    }
     if (random.DrawBoolean(0.4)) {
       RequireCommitWithSiteDown(context);
     }

@@ -144,6 +144,30 @@ void RequireRelocationWithSiteDown(FaultContext& context) {
   disk.foreign_bytes = 0;
 }
 
+void RequireBothCommitPaths(FaultContext& context) {
+  SimulatedCluster& cluster = context.cluster;
+  ClusterOperator& cluster_operator = context.cluster_operator;
+  if (cluster.GetLogNodes().empty()) return;
+  for (const bool uses_log_segment : {false, true}) {
+    LogFault(uses_log_segment ? "fault.log_segment_starts" : "fault.log_segment_ends", {});
+    const auto check_commit_path = [&] {
+      for (const Machine* node : cluster.GetLogNodes()) {
+        cluster.GetStore().SetNodeDraining(node->name, !uses_log_segment, kNoDeadline).IgnoreError();
+      }
+      const metadata::VolumeView view = cluster.ReadVolume();
+      const bool has_voters = view.log_membership && !view.log_membership->voters().empty();
+      const bool has_changed = view.volume && UsesLogSegment(view.volume->volume_epoch()) == uses_log_segment &&
+                               has_voters == uses_log_segment;
+      return has_changed ? absl::OkStatus() : absl::UnavailableError("the commit path has not changed");
+    };
+    cluster_operator.RequireCondition(check_commit_path, ClusterOperator::kProgressTimeout, [&] {
+      cluster.GetWorkload().StartBurst(20ms);
+      SwitchWriter(context);
+    });
+    cluster_operator.RequireCommit();
+  }
+}
+
 void StartMostNodesOnEmptyDirectories(FaultContext& context) {
   SimulatedCluster& cluster = context.cluster;
   // An empty directory uses up a fault for as long as it is there, so it would hide an old disk from the quorum rule.

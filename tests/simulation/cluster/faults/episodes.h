@@ -13,6 +13,8 @@ void RequireCommitWithSiteDown(FaultContext& context);
 // With a site down, a node in another site runs low on space or crashes repeatedly. Requires that its full copies move
 // to other nodes meanwhile, and then a commit.
 void RequireRelocationWithSiteDown(FaultContext& context);
+// With log nodes: drains them and switches over until the log segment is gone, and then until it is in use again.
+void RequireBothCommitPaths(FaultContext& context);
 
 // Starts so many nodes on empty directories that no segment has a read quorum, and then puts their directories back.
 void StartMostNodesOnEmptyDirectories(FaultContext& context);
