@@ -8,6 +8,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [Append relays](decisions/append_relays.md)
 - [What a certificate permits](decisions/authorization.md)
+- [Backup and restore](decisions/backup.md)
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
 - [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)
@@ -21,6 +22,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Tracking durable points](decisions/durable_points.md)
 - [etcd members with old disks](decisions/etcd_members.md)
 - [Testing the whole fault model](decisions/fault_model_testing.md)
+- [Foreign keys beside hot accounts](decisions/foreign_keys.md)
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
 - [What a storage node does regardless of the load](decisions/idle_costs.md)
@@ -260,6 +262,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
 - [The system views and error fields gave wrong metadata](bugs/wrong_metadata.md)
+- [An undurable schema change held the reads of every table](bugs/undurable_schema_change_blocks_all_reads.md)
 
 ### Status and verification
 
@@ -297,6 +300,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
+- [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)

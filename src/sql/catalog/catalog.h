@@ -24,6 +24,8 @@ struct CatalogStamp {
   uint64_t path_version = 0;
   // Everything: the plan names a type or a sequence, or a table that a new one could hide.
   uint64_t generation = 0;
+  // The newest Catalog::change_lsn of the entries that were used.
+  Lsn change_lsn;
 };
 
 // What sessions have loaded of the newest committed version. Thread-safe.
@@ -52,7 +54,7 @@ class SessionCatalog {
   const std::shared_ptr<const Catalog>& GetPart(std::string_view key) {
     UpdateVersion();
     const auto part = parts_.find(absl::string_view(key.data(), key.size()));
-    return part != parts_.end() ? part->second : AddPart(key);
+    return ObserveUse(part != parts_.end() ? part->second : AddPart(key));
   }
   // Takes time and memory in proportion to the number of objects.
   std::shared_ptr<const Catalog> GetWhole();
@@ -77,6 +79,7 @@ class SessionCatalog {
   bool IsCurrent(const CatalogStamp& stamp) {
     if (stamp.path_version == 0 && stamp.generation == 0) return true;
     UpdateSearchPath();
+    if (stamp.generation != 0) transaction_.ObserveCatalogChange(stamp.change_lsn);
     return (stamp.path_version == 0 || stamp.path_version == path_version_) &&
            (stamp.generation == 0 || stamp.generation == generation_);
   }
@@ -95,7 +98,8 @@ class SessionCatalog {
 
   // Locks a schema, type or sequence until the transaction ends: with kRead to refer to it, with kShared to draw values
   // from it, with kWriteExclusive to change it, and with kExclusive to drop it. No tree has the ids of these locks.
-  void LockObject(Oid oid, engine::TreeLockMode mode) { transaction_.LockTree((engine::TreeId{1} << 63) + oid, mode); }
+  void LockObject(Oid oid, engine::TreeLockMode mode) { transaction_.LockTree(kFirstObjectLock + oid, mode); }
+  void ObserveExclusiveHolders(Oid oid) { transaction_.ObserveExclusiveHolders(kFirstObjectLock + oid); }
 
   // Locks a new key, waiting for a concurrent creator, and stores `entry`. Returns false if the key is taken.
   bool InsertEntry(std::string_view key, std::string_view entry);
@@ -108,17 +112,27 @@ class SessionCatalog {
   void OnTransactionEnd();
 
  private:
+  static constexpr engine::TreeId kFirstObjectLock = engine::TreeId{1} << 63;
+
   void UpdateVersion() {
     const uint64_t version = transaction_.GetCatalogVersion();
     if (std::exchange(version_, version) != version) [[unlikely]] {
       DiscardParts();
     }
   }
+  const std::shared_ptr<const Catalog>& ObserveUse(const std::shared_ptr<const Catalog>& catalog) {
+    if (catalog->change_lsn != Lsn()) {
+      transaction_.ObserveCatalogChange(catalog->change_lsn);
+      stamp_.change_lsn = std::max(stamp_.change_lsn, catalog->change_lsn);
+    }
+    return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter): callers use it within their expression.
+  }
   void UpdateSearchPath() {
     UpdateVersion();
     if (path_generation_ != generation_ || path_setting_ != settings_.GetValues().search_path) [[unlikely]] {
       LoadSearchPath();
     }
+    if (path_change_lsn_ != Lsn()) transaction_.ObserveCatalogChange(path_change_lsn_);
   }
   void LoadSearchPath();
   void DiscardParts();
@@ -142,6 +156,8 @@ class SessionCatalog {
   uint64_t path_generation_ = 0;
   std::vector<std::string> search_path_;
   uint64_t path_version_ = 1;
+  // The newest Catalog::change_lsn of the schemas' entries.
+  Lsn path_change_lsn_;
   CatalogStamp stamp_;
   bool has_own_changes_ = false;
   // The tables of that version, by their row trees, whose indexes this transaction has all found in its snapshot.
