@@ -10,5 +10,5 @@
 The second fix leaves the time from that fence until the nodes learn of the cut. Closing it needs a fence that also stops page transfers, which was not
 built. The runbook says to keep the missing nodes stopped.
 
-**Tests.** `LogCopiesAheadOfTheAcceptedCutKeepLaterCommits` and `HolderThatReturnsWhileAnAttemptWaitsForItFailsNoQuorum` in `repeated_restore_test.cc`.
-Their scenarios failed on every seed before.
+**Tests.** `AcceptedLossResetsTheLogCopies` and `CommitsResumeIfADiskReturnsBeforeAnAcceptedCut` in `repeated_restore_test.cc`.
+Their scenarios failed on 4 of 4 and 5 of 6 seeds before.
