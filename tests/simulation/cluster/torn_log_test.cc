@@ -138,6 +138,7 @@ TEST(TornLogTest, ReplicaAndCopyAheadOfTheOpenLogAreRebuilt) {
     PageEngine& writer = engines.emplace_back(scenario, "writer", "a");
     ASSERT_TRUE(WaitUntil([&] { return writer.IsPromoted(); }, 20s));
     PageEngine& replica = engines.emplace_back(scenario, "replica", "b");
+    replica.ForbidRestart();
     ASSERT_TRUE(WaitUntil([&] { return replica.IsAttached(); }, 20s));
     OldDisks disks(scenario);
     scenario.GetSimulator().GetKeyValueStore().BlockHost(writer.GetMachine());
