@@ -19,7 +19,7 @@ absl::StatusOr<DiskCheckResult> CheckDisk(Environment& environment, const Storag
   if (!status.ok()) result.damage_descriptions.emplace_back(GetMessage(status));
   for (const auto& [segment, copy] : store.GetCopies()) {
     for (const DeltaList::Entry& file : copy->deltas.GetFiles()) {
-      const absl::Status file_status = ReadDeltaFile(environment.GetDisk(), copy->id, file.record).status();
+      absl::Status file_status = ReadDeltaFile(environment.GetDisk(), copy->id, file.record).status();
       if (IsResourceShortage(file_status)) return file_status;
       if (!file_status.ok()) result.damage_descriptions.emplace_back(GetMessage(file_status));
     }
