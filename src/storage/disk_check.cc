@@ -3,6 +3,7 @@
 #include "runtime/check.h"
 #include "storage/copy/copy_store.h"
 #include "storage/copy/manifest.h"
+#include "storage/deltas/delta_file.h"
 
 namespace hexad::storage {
 
@@ -17,6 +18,11 @@ absl::StatusOr<DiskCheckResult> CheckDisk(Environment& environment, const Storag
   DiskCheckResult result{.has_damaged_tail = status.ok() && store.GetWal().HasDamagedTail()};
   if (!status.ok()) result.damage_descriptions.emplace_back(GetMessage(status));
   for (const auto& [segment, copy] : store.GetCopies()) {
+    for (const DeltaList::Entry& file : copy->deltas.GetFiles()) {
+      const absl::Status file_status = ReadDeltaFile(environment.GetDisk(), copy->id, file.record).status();
+      if (IsResourceShortage(file_status)) return file_status;
+      if (!file_status.ok()) result.damage_descriptions.emplace_back(GetMessage(file_status));
+    }
     if (!copy->IsUsable())
       result.damage_descriptions.push_back(fmt::format("the copy of segment {} has failed", segment));
   }

@@ -17,6 +17,7 @@ struct RedoSnapshot::Header {
   RedoAddress previous_distance = 0;
   uint32_t operation_bytes = 0;
   uint16_t page_version = 0;
+  bool ends_transaction = false;
 };
 
 namespace {
@@ -28,6 +29,8 @@ constexpr RedoAddress kBlockUnits = kBlockBytes / kUnitBytes;
 // About half a millisecond of sorting.
 constexpr size_t kBlocksPerPause = 8;
 constexpr size_t kScanAheadBytes = 2048;
+// About the cost of a search among the checkpoints.
+constexpr size_t kStepsBeforeSkip = 16;
 static_assert(kBlockBytes > kMaxRedoOperationBytes + 2 * kHeaderBytes);
 
 constexpr RedoAddress CountUnits(size_t operation_bytes) {
@@ -54,6 +57,7 @@ RedoRecord RedoSnapshot::GetRecord(RedoAddress address) const {
   return {.lsn = header.lsn,
           .page = {.index = header.page},
           .page_version = header.page_version,
+          .ends_transaction = header.ends_transaction,
           .operations = {GetPointer(address) + kHeaderBytes, header.operation_bytes}};
 }
 
@@ -71,6 +75,14 @@ void RedoSnapshot::PrefetchRecord(RedoAddress address) const {
   const char* record = GetPointer(address);
   PrefetchLine(record);
   PrefetchLine(record + kHeaderBytes + kCacheLineBytes / 2);
+}
+
+void RedoSnapshot::VisitRecords(RedoAddress begin, RedoAddress end,
+                                absl::FunctionRef<void(RedoAddress, const RedoRecord&)> visit) const {
+  for (RedoAddress address = begin; address < end; address = GetNextRecord(address, end)) {
+    PrefetchLine(GetPointer(address) + kScanAheadBytes);
+    visit(address, GetRecord(address));
+  }
 }
 
 // Reads the records twice, which costs less than the first touch of a list of their pages.
@@ -130,8 +142,15 @@ void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& p
     const RedoAddress unit_count = CountUnits(record.operations.size());
     if (end_ + unit_count + CountUnits(0) > GetBlockAddress(snapshot_.blocks_->size())) AddBlock(pool);
     const RedoAddress previous = std::exchange(last_records_[record.page.index], end_);
-    const RedoSnapshot::Header header{record.lsn, record.page.index, previous == 0 ? 0 : end_ - previous,
-                                      static_cast<uint32_t>(record.operations.size()), record.page_version};
+    const RedoSnapshot::Header header{record.lsn,
+                                      record.page.index,
+                                      previous == 0 ? 0 : end_ - previous,
+                                      static_cast<uint32_t>(record.operations.size()),
+                                      record.page_version,
+                                      record.ends_transaction};
+    changed_page_count_ += previous < begin_ ? 1 : 0;
+    if (IsCheckpoint(record)) [[unlikely]]
+      checkpoints_[record.page.index].push_back(end_);
     char* target = snapshot_.GetPointer(end_);
     PrefetchLine(target + kScanAheadBytes);
     std::memcpy(target, &header, sizeof header);
@@ -150,8 +169,27 @@ void RedoIndex::AddBlock(RedoBlockPool& pool) {
 
 RedoAddress RedoIndex::FindLastRecord(PageIndex page, Lsn lsn) const {
   RedoAddress address = page < last_records_.size() ? last_records_[page] : 0;
-  while (address != 0 && snapshot_.GetHeader(address).lsn > lsn) address = snapshot_.GetPreviousRecord(address);
+  for (size_t step_count = 0; address != 0 && snapshot_.GetHeader(address).lsn > lsn; ++step_count) {
+    if (step_count == kStepsBeforeSkip) address = SkipToCheckpoint(page, lsn, address);
+    address = snapshot_.GetPreviousRecord(address);
+  }
   return address;
+}
+
+RedoAddress RedoIndex::SkipToCheckpoint(PageIndex page, Lsn lsn, RedoAddress address) const {
+  const auto entry = checkpoints_.find(page);
+  if (entry == checkpoints_.end()) return address;
+  const auto checkpoint = std::ranges::upper_bound(entry->second, lsn, {},
+                                                   [&](RedoAddress other) { return snapshot_.GetHeader(other).lsn; });
+  return checkpoint == entry->second.end() ? address : std::min(address, *checkpoint);
+}
+
+void RedoIndex::TrimCheckpoints(RedoAddress begin, RedoAddress end, RedoAddress shift) {
+  for (auto& [page, addresses] : checkpoints_) {
+    std::erase_if(addresses, [&](RedoAddress address) { return address < begin || address >= end; });
+    for (RedoAddress& address : addresses) address -= shift;
+  }
+  absl::erase_if(checkpoints_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 RedoAddress RedoIndex::FindEnd(Lsn lsn) const {
@@ -167,8 +205,10 @@ void RedoIndex::RemoveRecordsAbove(Lsn lsn) {
   for (RedoAddress address = new_end; address < end_; address = snapshot_.GetNextRecord(address, end_)) {
     const RedoAddress previous = snapshot_.GetPreviousRecord(address);
     if (previous < new_end) last_records_[snapshot_.GetHeader(address).page] = previous;
+    changed_page_count_ -= previous < begin_ ? 1 : 0;
   }
   end_ = new_end;
+  TrimCheckpoints(begin_, end_, 0);
   const auto first_block = snapshot_.blocks_->begin();
   snapshot_.blocks_ = std::make_shared<RedoSnapshot::Blocks>(first_block, first_block + GetBlockIndex(end_) + 1);
 }
@@ -179,10 +219,14 @@ void RedoIndex::ReleaseRecordsUpTo(Lsn lsn) {
     *this = RedoIndex();
     return;
   }
+  if (first_kept == begin_) return;
   const size_t block_count = GetBlockIndex(first_kept);
-  if (block_count == 0) return;
   const RedoAddress shift = block_count * kBlockUnits;
+  changed_page_count_ =
+      std::ranges::count_if(last_records_, [&](RedoAddress address) { return address >= first_kept; });
   for (RedoAddress& address : last_records_) address -= std::min(address, shift);
+  TrimCheckpoints(first_kept, end_, shift);
+  begin_ = first_kept - shift;
   end_ -= shift;
   snapshot_.blocks_ =
       std::make_shared<RedoSnapshot::Blocks>(snapshot_.blocks_->begin() + block_count, snapshot_.blocks_->end());

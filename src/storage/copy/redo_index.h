@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "protocol/redo_record.h"
 #include "storage/copy/redo_block_pool.h"
@@ -14,6 +15,9 @@ namespace hexad::storage {
 
 // Names a record within one RedoSnapshot: its offset in units of 8 bytes, plus 1. Zero names none.
 using RedoAddress = uint32_t;
+
+// True for one in every 256 consecutive records of a page.
+inline bool IsCheckpoint(const RedoRecord& record) { return static_cast<uint8_t>(record.page_version) == UINT8_MAX; }
 
 // Records ordered by page, and within a page by LSN.
 struct PageRecords {
@@ -32,6 +36,9 @@ class RedoSnapshot {
   // The previous record of the same page, or 0.
   [[nodiscard]] RedoAddress GetPreviousRecord(RedoAddress address) const;
   void PrefetchRecord(RedoAddress address) const;
+  // Visits the records from `begin` on that precede `end`, in LSN order. `visit` may suspend.
+  void VisitRecords(RedoAddress begin, RedoAddress end,
+                    absl::FunctionRef<void(RedoAddress, const RedoRecord&)> visit) const;
   // Sorts the records above `after` that precede `end`, in linear time. Omits those that a later initialization of
   // their page supersedes. Calls `pause`, which may suspend, after every few MiB.
   [[nodiscard]] PageRecords GroupByPage(Lsn after, RedoAddress end, absl::FunctionRef<void()> pause = [] {}) const;
@@ -73,14 +80,25 @@ class RedoIndex {
   [[nodiscard]] RedoAddress FindEnd(Lsn lsn) const;
   // Above the index of every page that has a record.
   [[nodiscard]] PageIndex GetPageLimit() const { return last_records_.size(); }
+  // The pages that have a record above the last LSN given to ReleaseRecordsUpTo.
+  [[nodiscard]] size_t GetChangedPageCount() const { return changed_page_count_; }
 
  private:
   void AddBlock(RedoBlockPool& pool);
+  // The page's first checkpoint above `lsn`, or `address` if that is earlier.
+  [[nodiscard]] RedoAddress SkipToCheckpoint(PageIndex page, Lsn lsn, RedoAddress address) const;
+  // Keeps the checkpoints from `begin` on that precede `end`, and lowers their addresses by `shift`.
+  void TrimCheckpoints(RedoAddress begin, RedoAddress end, RedoAddress shift);
 
   RedoSnapshot snapshot_;
+  // The first record that has not been released, and the address after the last.
+  RedoAddress begin_ = 1;
   RedoAddress end_ = 1;
+  size_t changed_page_count_ = 0;
   // By page index.
   std::vector<RedoAddress> last_records_;
+  // The records for which IsCheckpoint holds, in order. A read at an old snapshot skips a hot page's chain with them.
+  absl::flat_hash_map<PageIndex, std::vector<RedoAddress>> checkpoints_;
 };
 
 }  // namespace hexad::storage

@@ -11,7 +11,7 @@
 
 namespace hexad::storage {
 
-// Redo above the copies' bases, measured as the memory that it takes or would take.
+// Redo above the copies' page bases, measured as the memory that it takes or would take.
 struct Backlog {
   uint64_t total_bytes = 0;
   // Can be materialized now. Only this part slows the writer down, because only this part drains by itself.
@@ -31,7 +31,8 @@ struct MaterializerCounters {
 // Turns redo into stored pages, cleans page files, and tells the append streams when to slow down. It schedules on
 // the main loop, and computes on the background loop.
 //
-// It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows. The
+// It materializes one whole copy at a time, the one with the largest backlog, and as late as memory allows: meanwhile
+// DeltaWriter takes sparse redo out of the WAL. The
 // copies therefore fall out of phase, and each accumulates about twice its share of the memory between writes.
 // Pages are written only a little faster than the arriving redo and the cleaning that it causes require, because a
 // burst delays the WAL's writes and the servers' reads. See journal/decisions/materialization.md.
@@ -45,6 +46,8 @@ class Materializer {
   [[nodiscard]] const MaterializerCounters& GetCounters() const { return counters_; }
   // These reflect the last maintenance period.
   [[nodiscard]] const Backlog& GetBacklog() const { return backlog_; }
+  // The share of the redo memory that is held. A node that has no disk space for a long snapshot reports more, up to
+  // kMaxHeldPercent.
   [[nodiscard]] uint32_t GetHeldPercent() const;
   [[nodiscard]] const pb::HeldSpaceLevels& GetHeldSpaceLevels() const { return held_space_levels_; }
   [[nodiscard]] Duration GetAcknowledgementDelay() const;
@@ -79,6 +82,9 @@ class Materializer {
   size_t RunCleaningStep(const SegmentCopy* locked_copy = nullptr);
   // Cleans until the node has few enough dead images, or materialization cannot wait any longer.
   size_t CleanAfterJob(size_t materialized_page_count);
+  // For each copy that keeps its redo in delta files, once in `max_redo_age`: stores the pages of FindUrgentPages.
+  void StoreUrgentPages();
+  void StoreUrgentPages(SegmentCopy& copy);
   // Between two commits of a materialization of `copy`, frees its dead images before they exhaust the node.
   void CleanDuringJob(const SegmentCopy& copy);
 
@@ -88,8 +94,9 @@ class Materializer {
     bool has_space = true;
   };
   // Writes new images of `pages` on the background loop, and commits them unless one is damaged. It stops after a few
-  // files, or if space runs out, so that their predecessors can be freed. The base rises to `base` with the last page.
-  RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, Lsn base, SpaceUse space_use,
+  // files, or if space runs out, so that their predecessors can be freed. The page base rises to `base` with the last
+  // page.
+  RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, ChainPoint base, SpaceUse space_use,
                              const TransformImages& transform);
 
   CopyStore& store_;
@@ -98,11 +105,13 @@ class Materializer {
   EventLoop& background_loop_;
   Backlog backlog_;
   pb::HeldSpaceLevels held_space_levels_;
+  uint64_t delta_quota_bytes_ = 0;
   uint64_t received_redo_bytes_ = 0;
   // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
   uint64_t admitted_redo_limit_ = 0;
   // No redo arrived in the last maintenance period, so there are no commits to yield to.
   bool is_idle_ = true;
+  TimePoint last_redo_time_ = GetTime();
   // A moving average.
   double redo_bytes_per_second_ = 0;
   // In the latest materialization.

@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""A REPEATABLE READ report beside the ledger load becomes much slower once its snapshot is old, and then fails.
+"""A REPEATABLE READ report beside the ledger load becomes much slower once its snapshot is old.
 
 Usage: long_report.py HEXAD_BINARY
 One transaction on the writer and one on a replica repeat `SELECT sum(balance) FROM accounts` for REPORT_SECONDS. Each
-scan is compared with one at a new snapshot. Fails on an error, a wrong sum, or a ratio above MAX_SLOWDOWN.
+scan is compared with one at a new snapshot. The issue shows as a ratio above MAX_SLOWDOWN, which grows with the
+snapshot's age, or as 72000. A wrong sum or any other error gives exit status 2.
 """
 # xfail: known issue
 import subprocess
@@ -27,7 +28,7 @@ def time_statement(connection, statement, parameters=None):
     return round(time.monotonic() - start_time, 2), result
 
 
-REPORT_SECONDS = 170
+REPORT_SECONDS = 400
 MAX_SLOWDOWN = 10
 OLD_VERSION_METRIC = "hexad_engine_old_version_reads_total"
 QUERY = "SELECT count(*), sum(balance) FROM accounts"
@@ -74,4 +75,6 @@ with LocalCluster(format_up_arguments(SETTINGS, nodes_per_site=2, replicas=2, ca
     for thread in threads:
         thread.join()
 print(outcomes)
-sys.exit(any(outcome["error"] or outcome["max_slowdown"] > MAX_SLOWDOWN for outcome in outcomes.values()))
+if any(outcome["error"] and not outcome["error"].startswith("ERROR 72000") for outcome in outcomes.values()):
+    sys.exit(2)
+sys.exit(bug_found.is_set())

@@ -41,6 +41,7 @@ volume::VolumeOptions CreateSmallVolumeOptions() {
   options.extended_silence_timeout = 2s;
   options.max_snapshot_age = 2s;
   options.replica_grace_period = 500ms;
+  options.silent_replica_timeout = 1s;
   options.max_undurable_bytes = 256 * kKiB;
   options.max_queue_bytes = 64 * kKiB;
   options.replica_backlog_bytes = 128 * kKiB;
@@ -89,6 +90,17 @@ void DrawStorageOptions(Random& random, storage::StorageOptions& options) {
   options.comparison_timeout = 300ms;
   options.fetch_timeout = 1s;
   options.metadata_timeout = 500ms;
+}
+
+void DrawDeltaOptions(Random& random, storage::StorageOptions& options) {
+  options.max_delta_file_count = random.DrawChoice({4, 64, 1024});
+  options.max_delta_bytes = random.DrawChoice({2 * kKiB, 16 * kKiB});
+  options.max_write_amplification = random.DrawChoice({0, 0, 16});
+  options.min_deferred_page_count = 0;
+  options.materializes_when_idle = random.DrawBoolean(0.3);
+  options.delta_load_timeout = random.DrawChoice<Duration>({0ms, 1s});
+  options.max_redo_age = std::min(options.max_redo_age, random.DrawChoice<Duration>({100ms, 500ms}));
+  options.redo_memory_bytes *= random.DrawChoice({1, 16});
 }
 
 void DrawWorkloadOptions(Random& random, WorkloadOptions& options) {
@@ -177,6 +189,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   configuration.log_nodes_per_site = random.DrawChoice({0, 0, 0, 3, 3, 4});
   volume.mark_interval = random.DrawChoice<Duration>({2ms, 50ms, 50ms, 200ms});
   volume.max_undistributed_bytes = random.DrawChoice({32 * kKiB, 2048 * kKiB});
+  if (random.DrawBoolean()) DrawDeltaOptions(random, configuration.storage);
   return configuration;
 }
 
