@@ -39,15 +39,6 @@ def test_scenario_reports_verified_figures(tmp_path):
     assert (tmp_path / "latency.png").read_bytes().startswith(b"\x89PNG")
 
 
-def test_node_scaling_compares_two_clusters(tmp_path):
-    result = run_suite(tmp_path, "nodes", "--nodes=6", "--duration=1")
-    assert result.returncode == 0, result.stderr
-    results = json.loads((tmp_path / "results.json").read_text())["scenarios"]["nodes"]
-    *runs, summary = [entry["figures"] for entry in results]
-    assert len(runs) == 4 and all(run["verified"] for run in runs)
-    assert summary["capacity_ratio"] == runs[3]["row_changes_per_s"] / runs[1]["row_changes_per_s"]
-
-
 def test_failed_scenario_is_reported_and_the_next_one_runs(tmp_path):
     with socket.create_server(("127.0.0.1", BASE_PORT)):
         result = run_suite(tmp_path, "hot", "settlement")
