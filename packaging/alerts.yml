@@ -27,7 +27,7 @@ groups:
         annotations: {summary: "The log segment has only {{ $value }} live voters. Writes need 4, with at most 2 from a site."}
 
       - alert: HexadLogRedundancyReduced
-        expr: max(hexad_controller_live_log_voters) < 9
+        expr: max(hexad_controller_live_log_voters) > 0 < 9
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The log segment has had only {{ $value }} of 9 live voters for 10 minutes."}

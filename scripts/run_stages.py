@@ -54,7 +54,7 @@ def count_jobs(cores_per_job: int, mebibytes_per_job: int) -> int:
 def count_workers() -> int:
     """A worker runs a cluster of about 25 processes. That averages under one core, and preallocates over 1 GiB."""
     free_gibibytes = min(shutil.disk_usage(path).free for path in ("/var/tmp", tempfile.gettempdir())) >> 30
-    return max(1, min(len(os.sched_getaffinity(0)) * 3 // 4, count_jobs(1, 4000), free_gibibytes // 2))
+    return max(1, min(len(os.sched_getaffinity(0)) * 9 // 16, count_jobs(1, 4000), free_gibibytes // 2))
 
 
 def define_stages(arguments: argparse.Namespace) -> list[Stage]:
@@ -143,7 +143,7 @@ def parse_arguments() -> argparse.Namespace:
                         help=f"{', '.join(SELECTABLE_STAGES)} (all; with --test, those that need no sanitizer)")
     parser.add_argument("--test", action="append", default=[], dest="test_names", metavar="NAME",
                         help="run only the tests whose names contain NAME; may be repeated")
-    parser.add_argument("--workers", type=int, help="how many clusters may run at a time (3/4 of the cores)")
+    parser.add_argument("--workers", type=int, help="how many clusters may run at a time (9/16 of the cores)")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.stages) - set(SELECTABLE_STAGES):
         parser.error(f"unknown stages {sorted(unknown_names)}; expected some of {SELECTABLE_STAGES}")

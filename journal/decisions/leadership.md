@@ -92,6 +92,19 @@ Two kinds of round are skipped, as they prove nothing new:
 `UPDATE ... RETURNING` of a row that the transaction has locked and read was considered, and keeps its round. A successor may have
 changed that row since, so the reply would be a stale read under P4, even though the transaction can no longer commit.
 
+With all of this, on the same kind of machine and by the same method. The skipped round of the `INSERT` saves 0.47 ms of each
+transaction at 32 clients (0.16 ms, against 0.63 in D). The rule for REPEATABLE READ does not apply to this workload, and is unmeasured.
+
+| Clients | 9943ee9 | Now | PostgreSQL | Ratio; target |
+|---|---|---|---|---|
+| 8 | 1,280 (1,270 to 1,310) | 2,480 (2,440 to 2,520) | 3,260 (3,230 to 3,280) | 0.76; 1 |
+| 32 | 3,470 (3,440 to 3,530) | 8,300 (8,180 to 8,340) | 10,600 (9,810 to 10,600) | 0.78; 1 |
+| 256 | 17,100 (16,200 to 17,100) | 30,600 (28,200 to 32,700) | 18,100 (17,200 to 18,200) | 1.69; 2 |
+| The pipelined ledger, thousands of row changes/s | 1,005 (961 to 1,043) | 1,008 (986 to 1,063) | | |
+
+All three targets are missed. At 8 clients, each of the three remaining rounds still adds about 0.2 ms, and `COMMIT` takes 1.8 ms against
+PostgreSQL's 1.6. Untried: spreading a probe's four TLS writes over two loops, and answering probes off the nodes' main loops.
+
 ## Detecting a dead writer
 
 A needless failover costs more than a late one, so a replica needs two signs: the writer's address refuses it or holds

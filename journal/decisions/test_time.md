@@ -26,7 +26,9 @@ The figures are from a shared machine at load averages of 60 to 280, so they are
 | Conditions instead of sleeps | `long_report` ends at its first violation, and `statement_memory_unbounded` lost 30 s of sleeps that only preceded diagnostics. The other sleeps were left: together they are about 40 s of the run, and many wait out a documented delay |
 | Three etcd members for cases that inject no etcd fault | Not built: `hexad local up` has no such flag. It would save about half of the cases' CPU time |
 
-From these figures, 24 workers need about 11 minutes for the queue, and the graph before it 2 to 3. The whole run has not been timed on a quiet machine.
+From these figures, 24 workers should have needed about 11 minutes for the queue. That estimate was wrong: they saturated the 32 cores,
+about half of them with etcd, at a load average of up to 280. A lone commit then took 15 ms, and two cases failed their set-up for
+lack of commits. So there are 18 workers, and the target is missed. Fewer etcd members in the cases that do not test etcd are the next step.
 
 Causes of failures on a busy machine:
 

@@ -509,12 +509,11 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
                 status.diverged_copy_count());
   sink.AddGauge("hexad_controller_repairs", "Full copies that are being built.", status.repairs_size());
   sink.AddGauge("hexad_controller_log_only_copies", "Log-only copies, in any role.", status.log_only_copy_count());
-  if (status.log_segment().voter_count() > 0) {
-    sink.AddGauge("hexad_controller_log_segment_in_use", "1 if commits go to the log segment.",
-                  status.log_segment().is_in_use());
-    sink.AddGauge("hexad_controller_live_log_voters", "Voters of the log segment that take commits, of nine.",
-                  status.log_segment().live_voter_count());
-  }
+  sink.AddGauge("hexad_controller_log_segment_in_use", "1 if commits go to the log segment.",
+                status.log_segment().is_in_use());
+  sink.AddGauge("hexad_controller_live_log_voters",
+                "Voters of the log segment that take commits, of nine, or 0 without one.",
+                status.log_segment().live_voter_count());
   sink.AddGauge("hexad_backup_enabled", "1 if the cluster has a backup.", status.backup().is_enabled());
   sink.AddGauge("hexad_backup_age_seconds", "Age of the latest restorable point, or 0 without a backup.",
                 status.backup().age_seconds());

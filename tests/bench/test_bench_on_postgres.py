@@ -3,6 +3,7 @@
 HEXAD_BINARY overrides build/release/hexad.
 """
 
+import contextlib
 import json
 import os
 import shutil
@@ -63,7 +64,9 @@ class Postgres:
         pid = int((self.data_directory / "postmaster.pid").read_text().split()[0])
         os.kill(pid, signal_number)
         for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-            os.kill(int(child_pid), signal_number)
+            # A backend whose client has left exits as soon as the postmaster runs.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(child_pid), signal_number)
 
     def __enter__(self):
         return self
