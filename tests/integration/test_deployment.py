@@ -77,7 +77,8 @@ def test_wiped_cluster_starts_empty(create_cluster):
 
 def test_example_cluster_file_is_valid(tmp_path):
     result = run_hexad("init", shutil.copy(REPOSITORY / "packaging/cluster.toml", tmp_path))
-    assert result.stderr == ""
+    # The example cannot name a bucket, so its [backup] table is a comment.
+    assert re.fullmatch(r"warning: the cluster has no backup, .*\n", result.stderr)
     assert (tmp_path / "storage-c3/process.toml").exists()
     # An application's machine learns only of the servers, and no other process needs a restart for a new proxy.
     proxy_text = (tmp_path / "proxy-a1/process.toml").read_text()
