@@ -13,5 +13,5 @@ age, and each commit waits in it for longer than its timeout. Bulk loads are not
 **Fix.** None. Admission would have to bound the queue's age by the commit's timeout, which the volume does not know. A bound that
 short would also hold back writes during each brief stall of a needed node. The default `commit_timeout` is ten times the present bound.
 
-**Tests.** `KnownIssue.OverloadTimesOutEveryCommit` limits the nodes' bandwidth, and fails in this way for each of its four seeds.
+**Tests.** `KnownIssue.OverloadTimesOutEveryCommit` limits the nodes' bandwidth, and fails in this way for about seven seeds in eight.
 Its control is the same scenario with a timeout of ten times the bound, and passes.
