@@ -322,6 +322,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Writer, replicas and the volume library
 
+- [A segment that no controller announced blocked failover](bugs/unannounced_segment_blocks_failover.md)
 - [A deposed writer aborted if a TLS handshake began while it restarted](bugs/deposed_writer_aborts_during_restart.md)
 - [A deposed writer answered `hexad_last_commit_lsn()` as a replica](bugs/deposed_writer_answers_as_replica.md)
 - [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 #include "metadata/history.h"
 #include "runtime/backoff.h"
@@ -77,6 +79,35 @@ absl::Status CheckEtcdIsCurrent(VolumeState& state, std::span<const pb::Metadata
   return absl::OkStatus();
 }
 
+// Collects read quorums of `routes` from `survey`. A controller may have ended between creating a segment and
+// announcing it. So after a failure, each node that replied without its copy of such a segment is told to read etcd.
+absl::Status CollectNodeStatuses(VolumeState& state, std::span<const RoutePointer> routes,
+                                 NodeSurvey<pb::NodeStatus>& survey,
+                                 const std::function<void(const pb::NodeStatus&)>& handle_status) {
+  std::set<std::string> replied_nodes;
+  absl::Status result = survey.CollectReadQuorums(routes, [&](const pb::NodeStatus& status) {
+    replied_nodes.insert(status.node_name());
+    handle_status(status);
+    return true;
+  });
+  if (result.ok()) return result;
+  pb::NodeStatusRequest request;
+  request.set_min_revision(state.metadata.GetView()->revision);
+  for (const RoutePointer& route : routes) {
+    if (route->membership_epoch > 1) continue;
+    for (size_t index = 0; index < route->nodes.size(); ++index) {
+      const Node& node = *route->nodes[index];
+      const pb::Copy& member = route->rule.GetMembers()[index];
+      if (survey.FindStatus(member) != nullptr || node.IsCopyLost(member) || replied_nodes.erase(node.name) == 0)
+        continue;
+      RecordProbe("election.unannounced_segment");
+      node.GetClient()->StartCall(request, GetTime() + state.options.silence_timeout,
+                                  [](const absl::StatusOr<std::string_view>&) {});
+    }
+  }
+  return result;
+}
+
 // A claim ends all verification, so without these quorums it could block a volume that the old writer would unblock.
 // Returns the highest SCL that they report.
 absl::StatusOr<Lsn> CheckReadQuorums(VolumeState& state) {
@@ -88,11 +119,10 @@ absl::StatusOr<Lsn> CheckReadQuorums(VolumeState& state) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<RoutePointer> routes,
                          ListRecoveryRoutes(state.topology.ListRoutes(), state.topology.GetLogRoute(),
                                             state.metadata.GetView()->volume->volume_epoch()));
-  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(routes, [&](const pb::NodeStatus& status) {
+  HEXAD_RETURN_IF_ERROR(CollectNodeStatuses(state, routes, survey, [&](const pb::NodeStatus& status) {
     positions.push_back(status.metadata_position());
     node_epoch = std::max(node_epoch, status.epoch());
     for (const pb::CopyStatus& copy : status.copies()) highest_scl = std::max(highest_scl, copy.scl());
-    return true;
   }));
   HEXAD_RETURN_IF_ERROR(CheckEtcdIsCurrent(state, positions, node_epoch));
   return Lsn::FromValue(highest_scl);
@@ -118,7 +148,7 @@ absl::StatusOr<std::vector<Lsn>> FetchDurableScls(VolumeState& state, std::span<
   pb::NodeStatusRequest request;
   request.mutable_padding()->resize(padding_bytes);
   for (const Node* node : state.topology.ListNodes()) survey.StartCall(*node, request);
-  HEXAD_RETURN_IF_ERROR(survey.CollectReadQuorums(routes, [](const pb::NodeStatus&) { return true; }));
+  HEXAD_RETURN_IF_ERROR(CollectNodeStatuses(state, routes, survey, [](const pb::NodeStatus&) {}));
   std::vector<Lsn> durable_scls;
   for (const RoutePointer& route : routes) {
     Lsn& durable_scl = durable_scls.emplace_back();

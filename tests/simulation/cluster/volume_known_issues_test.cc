@@ -332,6 +332,19 @@ TEST(KnownIssueTest, DISABLED_VolumeGrowthWaitsForController) {
   });
 }
 
+// See journal/bugs/unannounced_segment_blocks_failover.md.
+TEST(VolumeGrowthTest, FailoverSucceedsIfControllersEndBeforeAnnouncingASegment) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_TRUE(RunWithEngines(seed, CreateConfiguration(), {"a", "b"}, [](Scenario& scenario, Engines& engines) {
+      engines[0].UseVolume([](volume::Volume& volume) { volume.RequestSegments(2); });
+      EXPECT_TRUE(WaitUntil([&] { return scenario.ReadVolume().memberships.size() == 2; }, 30s, 50us));
+      Scenario::CutPower(scenario.GetControllers());
+      engines[0].GetMachine().CutPower();
+      return WaitUntil([&] { return engines[1].IsPromoted(); }, 20s);
+    })) << seed;
+  }
+}
+
 // A commit of 120 MB, a `redo_memory` of 16 MiB and the size of a page file write are all divided by kScaleDivisor.
 // At 2 ms for each write, the disks then stand for ones that write page files at 131 MB/s.
 TEST(KnownIssueTest, DISABLED_CommitLargerThanRedoMemoryDelaysOthers) {
