@@ -258,6 +258,10 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
 - [`DATE $1` was accepted](bugs/typed_parameter_syntax_is_accepted.md)
 - [Eight rare statements differed from PostgreSQL](bugs/unlisted_sql_differences.md)
+- [Names resolved differently than in PostgreSQL](bugs/name_resolution_differences.md)
+- [Floats had no -0](bugs/float_has_no_negative_zero.md)
+- [Of two violated foreign keys, the error named another than PostgreSQL](bugs/foreign_key_error_names_other_constraint.md)
+- [The scale of an indexed min or max is not a bug](bugs/minimum_of_equal_numerics.md)
 - [Other tables' schema changes hung a large statement and its thread](bugs/unrelated_schema_changes_hang_large_statement.md)
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)

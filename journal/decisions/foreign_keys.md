@@ -20,5 +20,4 @@ use the whole catalog, which is decoded once after each schema change.
 **Open.** A statement that checks a foreign key does not defer its row locks, and its check is not prefetched. Both matter for a pipelined
 ledger whose entries refer to accounts.
 
-A deferred check names a key and not a row. So a transaction that violates two foreign keys may be told of another one than in PostgreSQL
-(1 of 99 random seeds).
+Checks run [in PostgreSQL's order](../bugs/foreign_key_error_names_other_constraint.md).

@@ -202,6 +202,9 @@ class Transaction {
   // Put, for a key that this transaction has not locked, written or erased. Saves a cache miss in a large transaction.
   virtual void PutNew(TreeId tree, std::string_view key, std::string_view value) = 0;
 
+  // Whether the transaction has written or erased `key`, and has not rolled that back.
+  virtual bool HasWritten(TreeId tree, std::string_view key) = 0;
+
   // Deferred locking shortens lock holds: statements first run without locks, and only those whose rows have changed
   // meanwhile run again under them. The caller reveals no result before that, and runs no other statement in between.
   // Deferred statements are kReadCommitted, have no lock timeout, and read only through the methods that lock.

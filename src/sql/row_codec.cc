@@ -275,7 +275,7 @@ void SkipField(RowEncoding encoding, std::string_view& row) {
 }  // namespace
 
 void AppendKeyColumn(TypeId type, const Value& value, std::string& key) {
-  if (const auto* integer = std::get_if<int64_t>(&value)) return AppendKeyInteger(*integer, key);
+  if (const auto* integer = std::get_if<int64_t>(&value)) return AppendKeyInteger(NormalizeZero(type, *integer), key);
   if (IsNull(value)) return key.push_back(kKeyNull);
   if (!std::holds_alternative<std::string>(value)) return AppendKeyNumeric(WidenNumeric(value), key);
   const std::string_view bytes = std::get<std::string>(value);
@@ -310,7 +310,7 @@ void ReadKeyColumn(TypeId type, std::string_view& key, Value& value) {
 }
 
 bool IsKeyEncodingLossless(TypeId type) {
-  return type != TypeId::kNumeric && type != TypeId::kChar && !IsComposite(type);
+  return type != TypeId::kNumeric && type != TypeId::kChar && !IsFloat(type) && !IsComposite(type);
 }
 
 void AppendRowColumn(TypeId type, const Value& value, std::string& row) {

@@ -14,8 +14,9 @@ namespace hexad::sql {
 void AppendKeyColumn(TypeId type, const Value& value, std::string& key);
 // Consumes one column from the front of `key`.
 void ReadKeyColumn(TypeId type, std::string_view& key, Value& value);
-// False if ReadKeyColumn loses information (a numeric's scale, a char's padding, all of an interval, a jsonb or an
-// array), so the row must store the column too. Only if it is true are equal values also identical.
+// False if ReadKeyColumn loses information (a numeric's scale, a char's padding, the sign of a float zero, all of an
+// interval, a jsonb or an array), so the row must store the column too. Only if it is true are equal values also
+// identical.
 bool IsKeyEncodingLossless(TypeId type);
 
 // Appends a self-delimiting encoding of a value or NULL.

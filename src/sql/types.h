@@ -82,6 +82,11 @@ struct TypeDescriptor {
 std::span<const TypeDescriptor> ListBuiltinTypes();
 
 inline bool IsFloat(TypeId type) { return type == TypeId::kFloat4 || type == TypeId::kFloat8; }
+inline constexpr int64_t kNegativeFloatZero = INT64_MIN;
+// Maps the float -0 to 0, which equals it, and returns any other value of `type` unchanged.
+inline int64_t NormalizeZero(TypeId type, int64_t value) {
+  return value == kNegativeFloatZero && IsFloat(type) ? 0 : value;
+}
 inline bool IsJson(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
 inline bool IsObjectName(TypeId type) {
   return type == TypeId::kRegproc || type == TypeId::kRegclass || type == TypeId::kRegtype ||

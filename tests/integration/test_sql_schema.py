@@ -46,9 +46,24 @@ def clients(cluster, postgres):
             client.execute_checked("ROLLBACK; DROP SCHEMA IF EXISTS public CASCADE; CREATE SCHEMA public")
 
 
-def test_edge_cases_match_postgres(clients):
-    for line in (DIRECTORY / "schema_edge_cases.sql").read_text(encoding="utf-8").splitlines():
+@pytest.mark.parametrize("topic", ["schema_edge", "float_zero", "name_resolution", "foreign_key_order"])
+def test_edge_cases_match_postgres(clients, topic):
+    for line in (DIRECTORY / f"{topic}_cases.sql").read_text(encoding="utf-8").splitlines():
         compare_responses(clients, Statement(line, is_ordered="ORDER BY" in line))
+
+
+def test_minimum_of_equal_numerics_is_one_that_a_postgres_plan_returns(clients):
+    query = "SELECT min(amount), max(amount) FROM ties"
+    compare_responses(clients, Statement("CREATE TABLE ties (id int PRIMARY KEY, amount numeric)"))
+    compare_responses(clients, Statement("INSERT INTO ties VALUES (1, 1.0), (2, 1.00), (3, 9.0), (4, 9.00)"))
+    compare_responses(clients, Statement("INSERT INTO ties SELECT generate_series(5, 1000), 5"))
+    assert compare_responses(clients, Statement(query)).rows == [("1.00", "9.00")]
+    compare_responses(clients, Statement("CREATE INDEX ON ties (amount)"))
+    hexad, reference = clients
+    scan_rows, index_rows = (reference.execute_query(f"SET LOCAL {disabled_plan} = off; {query}").rows
+                             for disabled_plan in ("enable_indexscan", "enable_seqscan"))
+    assert scan_rows == [("1.00", "9.00")]
+    assert hexad.execute_query(query).rows == index_rows == [("1.0", "9.00")]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

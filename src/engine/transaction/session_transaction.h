@@ -58,6 +58,10 @@ class SessionTransaction final : public Transaction {
   void PutNew(TreeId tree, std::string_view key, std::string_view value) override;
   void Erase(TreeId tree, std::string_view key) override;
   void EraseForKeyChange(TreeId tree, std::string_view key) override;
+  bool HasWritten(TreeId tree, std::string_view key) override {
+    const WriteSet::Row* const row = write_set_.FindRow(tree, key, HashKey(tree, key));
+    return row != nullptr && write_set_.FindWrite(*row) != nullptr;
+  }
 
   bool TryDeferStatement() override;
   void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override;

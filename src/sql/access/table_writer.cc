@@ -172,12 +172,13 @@ const Index* TableWriter::TryInsertRow(std::span<const Value> row) {
     encoder.EncodeEntry(row, key_, entry_);
     if (!TryInsertEntry(encoder.GetIndex())) return &encoder.GetIndex();
   }
-  if (has_foreign_keys_) QueueKeyChanges(context_, table_, {}, row);
+  if (has_foreign_keys_) context_.foreign_keys.AddRowChange(table_, {.new_key = key_, .new_row = row});
   return nullptr;
 }
 
 void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
-  if (affects_foreign_keys_) old_row_.assign(row.begin(), row.end());
+  const bool is_rewrite = has_foreign_keys_ && context_.foreign_keys.IsRewrite(table_, key);
+  if (affects_foreign_keys_ || is_rewrite) old_row_.assign(row.begin(), row.end());
   for (size_t index = 0; index < assignments_.size(); ++index) {
     assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, context_);
   }
@@ -203,16 +204,19 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
     EraseEntry(encoder->GetIndex(), old_entry);
     if (!TryInsertEntry(encoder->GetIndex())) ThrowUniqueViolation(encoder->GetIndex(), row);
   }
-  if (affects_foreign_keys_) QueueKeyChanges(context_, table_, std::exchange(old_row_, {}), row);
+  if (affects_foreign_keys_ || is_rewrite)
+    context_.foreign_keys.AddRowChange(table_, {key, std::exchange(old_row_, {}), key_, row, is_rewrite});
 }
 
 void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
+  const bool is_rewrite = has_foreign_keys_ && context_.foreign_keys.IsRewrite(table_, key);
   context_.transaction.Erase(table_.primary_key.tree, key);
   for (const IndexEncoder& encoder : index_encoders_) {
     encoder.EncodeEntry(row, key, entry_);
     EraseEntry(encoder.GetIndex(), entry_);
   }
-  if (affects_foreign_keys_) QueueKeyChanges(context_, table_, row, {});
+  if (affects_foreign_keys_)
+    context_.foreign_keys.AddRowChange(table_, {.old_key = key, .old_row = row, .is_rewrite = is_rewrite});
 }
 
 void TableWriter::ThrowUniqueViolation(const Index& index, std::span<const Value> row) const {

@@ -140,7 +140,11 @@ Source QueryBinder::BindTable(const ast::Relation& relation) {
   }
   source.name = name;
   source.slots = {binder_.AllocateSlots(*description), description->columns.size()};
-  AddEntry({.table = description, .name = name, .first_slot = source.slots.first, .source = source.table});
+  AddEntry({.table = description,
+            .name = name,
+            .first_slot = source.slots.first,
+            .source = source.table,
+            .has_alias = relation.alias != nullptr});
   return source;
 }
 

@@ -73,7 +73,11 @@ std::unique_ptr<Query> QueryBinder::BindRowChange(const Statement& statement, as
   query.sources.push_back(std::move(target));
   // FROM cannot refer to the target, which nevertheless comes first in RETURNING *.
   BindFrom(other_sources, query);
-  AddEntry({.table = &table, .name = name, .first_slot = write.input.first, .source = &table});
+  AddEntry({.table = &table,
+            .name = name,
+            .first_slot = write.input.first,
+            .source = &table,
+            .has_alias = relation.alias != nullptr});
   std::vector<ScopeEntry>& entries = GetScope().entries;
   std::rotate(entries.begin(), entries.end() - 1, entries.end());
   query.filter = binder_.BindCondition(statement.where_clause, "WHERE");

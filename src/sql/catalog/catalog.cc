@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/probe.h"
+#include "sql/catalog/system_views.h"
 #include "sql/parser/syntax.h"
 
 namespace hexad::sql {
@@ -94,16 +95,19 @@ void SessionCatalog::LoadSearchPath() {
   for (const std::string& item : *setting) {
     const std::string& name = item == "$user" ? user_ : item;
     path_change_lsn_ = std::max(path_change_lsn_, GetPart(MakeSchemaKey(name))->change_lsn);
-    if (FindSchema(name) != nullptr && std::ranges::find(schemas, name) == schemas.end()) schemas.push_back(name);
+    if ((IsSystemSchema(name) || FindSchema(name) != nullptr) && std::ranges::find(schemas, name) == schemas.end())
+      schemas.push_back(name);
   }
   if (schemas != search_path_) ++path_version_;
   search_path_ = std::move(schemas);
+  path_has_system_schema_ = std::ranges::any_of(search_path_, IsSystemSchema);
   path_setting_ = std::move(setting);
   path_generation_ = generation;
 }
 
 const std::shared_ptr<const Catalog>& SessionCatalog::ResolveRelation(QualifiedName name) {
   if (!name.schema.empty()) return GetPart(MakeRelationKey(name));
+  if (ResolveSystemView(name) != nullptr) return GetPart(kAbsentKey);
   const std::vector<std::string>& schemas = GetSearchPath();
   if (schemas.size() > 1) {
     for (const std::string& schema : schemas) {
@@ -113,6 +117,24 @@ const std::shared_ptr<const Catalog>& SessionCatalog::ResolveRelation(QualifiedN
     }
   }
   return schemas.empty() ? GetPart(kAbsentKey) : GetPart(MakeRelationKey({schemas.front(), name.name}));
+}
+
+const Table* SessionCatalog::ResolveSystemView(QualifiedName name) {
+  if (!name.schema.empty()) return FindSystemView(name.schema, name.name);
+  const std::vector<std::string>& schemas = GetSearchPath();
+  // Unless the path names pg_catalog, that schema comes first.
+  if (!path_has_system_schema_ || std::ranges::count(schemas, "pg_catalog") == 0) {
+    const Table* const view = FindSystemView("", name.name);
+    if (view != nullptr || !path_has_system_schema_) return view;
+  }
+  for (const std::string& schema : schemas) {
+    if (const Table* view = FindSystemView(schema, name.name)) return view;
+    if (IsSystemSchema(schema)) continue;
+    const std::shared_ptr<const Catalog>& part = GetPart(MakeRelationKey({schema, name.name}));
+    if (part->HasRelation(part->key)) break;
+    RecordDependencyOnAllObjects();
+  }
+  return nullptr;
 }
 
 Oid SessionCatalog::ResolveType(QualifiedName name) {

@@ -59,10 +59,12 @@ class SessionCatalog {
   // Takes time and memory in proportion to the number of objects.
   std::shared_ptr<const Catalog> GetWhole();
 
-  // The schemas of search_path that exist, without the system schemas.
+  // The schemas of search_path that exist. It includes pg_catalog only if the setting names it.
   const std::vector<std::string>& GetSearchPath();
-  // The part of the first relation that `name` can mean. If there is none, the empty part in which it would be created.
+  // The part of the first relation that `name` can mean. It is empty if there is none, or if that is a system view.
   const std::shared_ptr<const Catalog>& ResolveRelation(QualifiedName name);
+  // Null unless the first relation that `name` can mean is a system view.
+  const Table* ResolveSystemView(QualifiedName name);
   // Zero if there is no such user-defined type.
   Oid ResolveType(QualifiedName name);
   // These return null if there is no such object.
@@ -156,6 +158,7 @@ class SessionCatalog {
   uint64_t path_generation_ = 0;
   std::vector<std::string> search_path_;
   uint64_t path_version_ = 1;
+  bool path_has_system_schema_ = false;
   // The newest Catalog::change_lsn of the schemas' entries.
   Lsn path_change_lsn_;
   CatalogStamp stamp_;

@@ -29,6 +29,10 @@ struct QualifiedName {
 
 inline bool IsSystemSchema(std::string_view schema) { return schema == "pg_catalog" || schema == "information_schema"; }
 
+inline bool IsSystemColumn(std::string_view name) {
+  return name == "cmax" || name == "cmin" || name == "ctid" || name == "tableoid" || name == "xmax" || name == "xmin";
+}
+
 // These throw 0A000 for a name that is qualified by a database.
 QualifiedName GetQualifiedName(const ast::Relation& relation);
 QualifiedName GetQualifiedName(std::span<const std::string_view> parts);

@@ -54,7 +54,7 @@ Oid CatalogObjectResolver::ParseObjectName(TypeId type, std::string_view text) {
 }
 
 Oid CatalogObjectResolver::ResolveRelationOid(QualifiedName name) {
-  if (const Table* view = FindSystemView(name.schema, name.name)) return view->oid;
+  if (const Table* view = catalog_.ResolveSystemView(name)) return view->oid;
   const std::shared_ptr<const Catalog> part = catalog_.ResolveRelation(name);
   if (const Table* table = part->FindTable(part->key)) return table->oid;
   if (const Oid oid = part->FindNamedOid(part->key); oid != 0) return oid;
@@ -90,7 +90,7 @@ std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
   if (oid < kFirstUserOid) {
     const auto view = std::ranges::find(ListSystemViews(), oid, &Table::oid);
     if (view == ListSystemViews().end()) return std::nullopt;
-    return QuoteName(view->schema, view->name, view->schema == "pg_catalog");
+    return QuoteName(view->schema, view->name, catalog_.ResolveSystemView({"", view->name}) == &*view);
   }
   // By value, because the lookup may discard the part that holds them.
   const auto format_name = [this](const std::pair<std::string, std::string>& qualified_name) {

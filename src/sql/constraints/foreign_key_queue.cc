@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "sql/constraints/foreign_key_enforcer.h"
 #include "sql/row_codec.h"
 
@@ -14,6 +15,8 @@ size_t GetChangeBytes(const KeyChange& change) {
   return sizeof(change) + (change.values.size() + change.new_values.size()) * sizeof(Value) +
          GetAllocatedStringBytes(change.values) + GetAllocatedStringBytes(change.new_values);
 }
+
+bool IsRemoval(const KeyChange& change) { return change.kind == kKeyDeleted || change.kind == kKeyUpdated; }
 
 Row SelectColumns(std::span<const Value> row, std::span<const size_t> columns) {
   Row values;
@@ -58,22 +61,50 @@ void ForeignKeyQueue::UpdateCharge() {
   charge_.SetBytes(change_bytes_ + deferred_bytes_);
 }
 
+// As in PostgreSQL, a replaced row is checked at the position of its replacement. Its earlier check is not dropped but
+// runs last, so no constraint depends on that order.
 void ForeignKeyQueue::ProcessChanges() {
+  is_processing_ = true;
+  std::vector<KeyChange> superseded_changes;
   // An action adds changes of its own.
-  for (size_t index = 0; index < changes_.size(); ++index) {  // NOLINT(modernize-loop-convert)
-    const KeyChange change = std::move(changes_[index]);
-    ProcessChange(change);
+  for (size_t index = 0; index < changes_.size();) {
+    if (IsRemoval(changes_[index])) {
+      index = ProcessRemovals(index);
+      continue;
+    }
+    const auto replacement = replacement_indexes_.find(changes_[index].row_hash);
+    const bool is_superseded = replacement != replacement_indexes_.end() && replacement->second > index;
+    KeyChange change = std::move(changes_[index++]);
+    change.kind == kReferenceWritten&& is_superseded ? superseded_changes.push_back(std::move(change))
+                                                     : ProcessReference(change);
   }
+  for (const KeyChange& change : superseded_changes) ProcessReference(change);
   RestoreState(GetState());
 }
 
-void ForeignKeyQueue::ProcessChange(const KeyChange& change) {
-  if (change.kind == kReferenceWritten) {
-    if (const std::shared_ptr<Relationship> relationship = enforcer_->FindRelationship(change.oid))
-      CheckOrDefer(change, relationship->key);
-    return;
-  }
-  for (const Oid oid : enforcer_->ListReferences(change.oid)) {
+void ForeignKeyQueue::ProcessReference(const KeyChange& change) {
+  const std::shared_ptr<Relationship> relationship = enforcer_->FindRelationship(change.oid);
+  if (relationship == nullptr) return;
+  if (change.kind == kReferenceWritten) return CheckOrDefer(change, relationship->key);
+  if (IsDeferred(relationship->key)) Defer(change);
+}
+
+size_t ForeignKeyQueue::ProcessRemovals(size_t index) {
+  // Foreign keys act in the order of their creation, whichever index they refer to.
+  std::vector<KeyChange> removals;
+  std::vector<std::pair<Oid, size_t>> references;
+  const auto is_of_same_row = [&](const KeyChange& change) {
+    return IsRemoval(change) && change.row_hash == removals.front().row_hash &&
+           std::ranges::count(removals, change.oid, &KeyChange::oid) == 0;
+  };
+  do {
+    for (const Oid oid : enforcer_->ListReferences(changes_[index].oid)) references.emplace_back(oid, removals.size());
+    removals.push_back(std::move(changes_[index++]));
+  } while (index < changes_.size() && is_of_same_row(changes_[index]));
+  std::ranges::sort(references);
+
+  for (const auto& [oid, removal_index] : references) {
+    const KeyChange& change = removals[removal_index];
     const std::shared_ptr<Relationship> relationship = enforcer_->FindRelationship(oid);
     if (relationship == nullptr) continue;
     const ReferentialAction action =
@@ -86,10 +117,14 @@ void ForeignKeyQueue::ProcessChange(const KeyChange& change) {
     // The default may be the removed key. As in PostgreSQL, this check is never deferred.
     if (action == ReferentialAction::kSetDefault) enforcer_->CheckChange({kKeyRemoved, oid, change.values});
   }
+  return index;
 }
 
 void ForeignKeyQueue::CheckOrDefer(const KeyChange& change, const ForeignKey& key) {
-  if (!IsDeferred(key)) return enforcer_->CheckChange(change);
+  IsDeferred(key) ? Defer(change) : enforcer_->CheckChange(change);
+}
+
+void ForeignKeyQueue::Defer(const KeyChange& change) {
   deferred_bytes_ += GetChangeBytes(deferred_changes_.emplace_back(change));
   UpdateCharge();
 }
@@ -100,8 +135,25 @@ bool ForeignKeyQueue::IsDeferred(const ForeignKey& key) const {
   return are_all_deferred_.value_or(key.is_initially_deferred);
 }
 
-void ForeignKeyQueue::RunDeferredChecks() {
-  for (const KeyChange& change : deferred_changes_) enforcer_->CheckChange(change);
+// The checks that PostgreSQL would skip run last: those of replaced rows, and those that have run already.
+void ForeignKeyQueue::RunChecks(std::span<const Oid> oids) {
+  std::vector<bool> are_superseded(deferred_changes_.size());
+  absl::flat_hash_set<std::pair<Oid, size_t>> replaced_rows;
+  absl::flat_hash_set<Oid> checked_oids;
+  for (size_t index = deferred_changes_.size(); index-- > 0;) {
+    const KeyChange& change = deferred_changes_[index];
+    if (change.kind == kRowReplaced) replaced_rows.emplace(change.oid, change.row_hash);
+    if (change.kind == kChecksRun) checked_oids.insert(change.oid);
+    are_superseded[index] = checked_oids.contains(0) || checked_oids.contains(change.oid) ||
+                            (change.kind == kReferenceWritten && replaced_rows.contains({change.oid, change.row_hash}));
+  }
+  for (const bool is_superseded : {false, true}) {
+    for (size_t index = 0; index < deferred_changes_.size(); ++index) {
+      const KeyChange& change = deferred_changes_[index];
+      if (are_superseded[index] != is_superseded || change.kind == kRowReplaced || change.kind == kChecksRun) continue;
+      if (oids.empty() || std::ranges::count(oids, change.oid) > 0) enforcer_->CheckChange(change);
+    }
+  }
 }
 
 void ForeignKeyQueue::SetConstraintModes(std::span<const Oid> oids, bool is_deferred) {
@@ -110,15 +162,20 @@ void ForeignKeyQueue::SetConstraintModes(std::span<const Oid> oids, bool is_defe
   for (const Oid oid : oids) modes[oid] = is_deferred;
   modes_ = std::make_shared<const std::map<Oid, bool>>(std::move(modes));
   if (oids.empty()) are_all_deferred_ = is_deferred;
-  if (is_deferred) return;
-  for (KeyChange& change : deferred_changes_) {
-    if (oids.empty() || std::ranges::count(oids, change.oid) > 0) enforcer_->CheckChange(change);
+  if (is_deferred || deferred_changes_.empty()) return;
+  RunChecks(oids);
+  if (oids.empty()) Defer({.kind = kChecksRun, .oid = 0});
+  for (const Oid oid : oids) {
+    // 0 stands for a constraint that is not deferrable.
+    if (oid != 0) Defer({.kind = kChecksRun, .oid = oid});
   }
 }
 
 void ForeignKeyQueue::RestoreState(const State& state) {
   // A large statement's memory is returned.
   constexpr size_t kMaxRetainedCount = 64;
+  is_processing_ = false;
+  replacement_indexes_.clear();
   changes_.clear();
   if (changes_.capacity() > kMaxRetainedCount) changes_.shrink_to_fit();
   change_bytes_ = 0;
@@ -148,22 +205,36 @@ bool CanAffectForeignKeys(const Table& table, const ColumnSet* changed_columns) 
          });
 }
 
-void QueueKeyChanges(ExecutionContext& context, const Table& table, std::span<const Value> old_row,
-                     std::span<const Value> new_row) {
+bool ForeignKeyQueue::IsRewrite(const Table& table, std::string_view key) {
+  return std::ranges::any_of(table.foreign_keys,
+                             [this](const ForeignKey& foreign_key) { return CanBePending(foreign_key); }) &&
+         context_.transaction.HasWritten(table.primary_key.tree, key);
+}
+
+void ForeignKeyQueue::AddRowChange(const Table& table, const RowChange& change) {
+  const std::span<const Value> old_row = change.old_row;
+  const std::span<const Value> new_row = change.new_row;
+  const auto hash_row = [&table](std::string_view key) { return std::hash<std::string_view>()(key) + table.oid; };
   const auto queue_removal = [&](const Index& index) {
     if (!index.is_referenced || old_row.empty() || HaveSameValues(table, index.columns, old_row, new_row)) return;
     Row values = SelectColumns(old_row, index.columns);
     if (std::ranges::any_of(values, IsNull)) return;
-    context.foreign_keys.AddChange({new_row.empty() ? kKeyDeleted : kKeyUpdated, index.oid, std::move(values),
-                                    SelectColumns(new_row, index.columns)});
+    AddChange({new_row.empty() ? kKeyDeleted : kKeyUpdated, index.oid, std::move(values),
+               SelectColumns(new_row, index.columns), hash_row(change.old_key)});
   };
   queue_removal(table.primary_key);
   std::ranges::for_each(table.indexes, queue_removal);
+  const auto is_replaced = [&](const ForeignKey& key) { return change.is_rewrite && CanBePending(key); };
   for (const ForeignKey& key : table.foreign_keys) {
-    if (new_row.empty() || HaveSameValues(table, key.columns, old_row, new_row)) continue;
+    if (!is_replaced(key)) continue;
+    replacement_indexes_[hash_row(change.old_key)] = changes_.size();
+    AddChange({.kind = kRowReplaced, .oid = key.oid, .row_hash = hash_row(change.old_key)});
+  }
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (new_row.empty() || (!is_replaced(key) && HaveSameValues(table, key.columns, old_row, new_row))) continue;
     Row values = SelectColumns(new_row, key.columns);
     if (NeedsReferencedRow(key, values))
-      context.foreign_keys.AddChange({kReferenceWritten, key.oid, std::move(values)});
+      AddChange({kReferenceWritten, key.oid, std::move(values), {}, hash_row(change.new_key)});
   }
 }
 

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "sql/catalog/table.h"
 
 namespace hexad::sql {
@@ -21,6 +22,10 @@ struct KeyChange {
     kKeyUpdated,
     // Such a key is gone, and no action applies, so no row may refer to it.
     kKeyRemoved,
+    // The last two only order the checks. A referencing row that the transaction had written is updated or deleted.
+    kRowReplaced,
+    // SET CONSTRAINTS has run the earlier checks of the foreign key, or of all if `oid` is 0.
+    kChecksRun,
   };
 
   Kind kind;
@@ -29,6 +34,18 @@ struct KeyChange {
   Row values;
   // Of kKeyUpdated.
   Row new_values;
+  // Identifies the changed row. A collision only affects which of several violations is reported.
+  size_t row_hash = 0;
+};
+
+// One row's insertion, update or deletion. The old or the new members are empty if that version does not exist.
+struct RowChange {
+  std::string_view old_key;
+  std::span<const Value> old_row;
+  std::string_view new_key;
+  std::span<const Value> new_row;
+  // The result of ForeignKeyQueue::IsRewrite.
+  bool is_rewrite = false;
 };
 
 class ForeignKeyEnforcer;
@@ -47,8 +64,10 @@ class ForeignKeyQueue {
   explicit ForeignKeyQueue(ExecutionContext& context);
   ~ForeignKeyQueue();
 
-  // Throws 53200 beyond the work memory limit.
-  void AddChange(KeyChange change);
+  // Precedes an update or a deletion of the row with `key`. True if the change can affect the order of pending checks.
+  bool IsRewrite(const Table& table, std::string_view key);
+  // Queues what `change` needs. Throws 53200 beyond the work memory limit.
+  void AddRowChange(const Table& table, const RowChange& change);
   // Follows each statement. Runs the referential actions, and throws 23503. Replaces the statement's snapshot.
   void FinishStatement() {
     if (!changes_.empty()) [[unlikely]] {
@@ -57,7 +76,7 @@ class ForeignKeyQueue {
   }
   [[nodiscard]] bool HasDeferredChecks() const { return !deferred_changes_.empty(); }
   // Precedes the commit. Throws 23503.
-  void RunDeferredChecks();
+  void RunDeferredChecks() { RunChecks({}); }
   // An empty `oids` means all. Runs the checks that become immediate.
   void SetConstraintModes(std::span<const Oid> oids, bool is_deferred);
 
@@ -71,8 +90,16 @@ class ForeignKeyQueue {
   }
 
  private:
+  // Whether a check of `key` can be pending when a row is changed again.
+  [[nodiscard]] bool CanBePending(const ForeignKey& key) const { return is_processing_ || IsDeferred(key); }
+  void AddChange(KeyChange change);
   void ProcessChanges();
-  void ProcessChange(const KeyChange& change);
+  void ProcessReference(const KeyChange& change);
+  // Processes the keys that one row has lost, from `index` of `changes_` on. Returns the index after them.
+  size_t ProcessRemovals(size_t index);
+  // Runs the deferred checks of `oids`, or all if it is empty.
+  void RunChecks(std::span<const Oid> oids);
+  void Defer(const KeyChange& change);
   // Checks `change` now, or defers it.
   void CheckOrDefer(const KeyChange& change, const ForeignKey& key);
   [[nodiscard]] bool IsDeferred(const ForeignKey& key) const;
@@ -82,7 +109,10 @@ class ForeignKeyQueue {
   ExecutionContext& context_;
   const std::unique_ptr<ForeignKeyEnforcer> enforcer_;
   bool is_in_use_ = false;
+  bool is_processing_ = false;
   std::vector<KeyChange> changes_;
+  // By row_hash, the index in `changes_` of the last kRowReplaced.
+  absl::flat_hash_map<size_t, size_t> replacement_indexes_;
   // They stay until the transaction ends, because a rollback to a savepoint can undo a check's premises.
   std::vector<KeyChange> deferred_changes_;
   size_t change_bytes_ = 0;
@@ -94,8 +124,5 @@ class ForeignKeyQueue {
 
 // Whether writing `table` can add to the queue. With `changed_columns`, it is about an UPDATE of those.
 bool CanAffectForeignKeys(const Table& table, const ColumnSet* changed_columns = nullptr);
-// Queues what a change of one row needs. `old_row` is empty for an insertion, and `new_row` for a deletion.
-void QueueKeyChanges(ExecutionContext& context, const Table& table, std::span<const Value> old_row,
-                     std::span<const Value> new_row);
 
 }  // namespace hexad::sql

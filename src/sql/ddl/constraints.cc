@@ -89,6 +89,8 @@ void CheckConstraintSyntax(const ast::Constraint& constraint) {
 }
 
 void CheckNewColumnName(const Table& table, std::string_view name) {
+  if (IsSystemColumn(name))
+    throw Error(sql_state::kDuplicateColumn, R"(column name "{}" conflicts with a system column name)", name);
   if (table.FindColumn(name))
     throw Error(sql_state::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", name, table.name);
 }

@@ -1,4 +1,3 @@
-#include "sql/catalog/system_views.h"
 #include "sql/ddl/statements.h"
 
 namespace hexad::sql {
@@ -17,7 +16,7 @@ engine::TreeLockMode ConvertMode(int mode) {
 }
 
 void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
-  RejectFeatureIf(FindSystemView(name.schema, name.name) != nullptr, "LOCK of a system view");
+  RejectFeatureIf(context.catalog.ResolveSystemView(name) != nullptr, "LOCK of a system view");
   // During a wait the table may be dropped or get other trees.
   for (std::optional<engine::TreeId> locked_tree;;) {
     const std::shared_ptr<const Catalog> part = context.catalog.ResolveRelation(name);

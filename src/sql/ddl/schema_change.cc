@@ -116,13 +116,15 @@ void StoreTable(ExecutionContext& context, const Table& table) {
 }
 
 std::string FindCreationSchema(ExecutionContext& context, std::string_view schema) {
+  if (schema.empty()) {
+    const std::vector<std::string>& schemas = context.catalog.GetSearchPath();
+    if (schemas.empty()) throw Error(sql_state::kInvalidSchemaName, "no schema has been selected to create in");
+    schema = schemas.front();
+  }
   if (IsSystemSchema(schema))
     throw Error(sql_state::kInsufficientPrivilege, R"(cannot create an object in system schema "{}")", schema);
   RejectFeatureIf(schema == "pg_temp", "a TEMPORARY object");
-  if (!schema.empty()) return std::string(schema);
-  const std::vector<std::string>& schemas = context.catalog.GetSearchPath();
-  if (schemas.empty()) throw Error(sql_state::kInvalidSchemaName, "no schema has been selected to create in");
-  return schemas.front();
+  return std::string(schema);
 }
 
 std::string LockCreationSchema(ExecutionContext& context, std::string_view schema) {

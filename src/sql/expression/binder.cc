@@ -37,7 +37,7 @@ Expression GetDefaultValue(const Column& column) {
 }
 
 const Table& Binder::ResolveRelation(const ast::Relation& relation) {
-  if (const Table* view = FindSystemView(relation.schemaname, relation.relname)) return *view;
+  if (const Table* view = context_.catalog.ResolveSystemView({relation.schemaname, relation.relname})) return *view;
   if (IsSystemSchema(relation.schemaname)) {
     RejectFeature(fmt::format("system catalog {}.{}", relation.schemaname, relation.relname));
   }

@@ -1,6 +1,5 @@
 // The part of Binder that resolves column names and names result columns.
 #include <algorithm>
-#include <array>
 
 #include "sql/binder/query.h"
 #include "sql/catalog/system_views.h"
@@ -13,7 +12,6 @@ namespace {
 using enum ExpressionKind;
 
 constexpr std::string_view kAnonymousColumnName = "?column?";
-constexpr std::array<std::string_view, 6> kSystemColumnNames = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"};
 
 bool IsStar(const ast::Node& node) {
   return node.node_case == HEXAD_AST_KIND(COLUMN_REF) &&
@@ -81,13 +79,6 @@ OutputName DeriveOutputName(const ast::Node* node) {
   }
 }
 
-// The table name in a reference such as t.a or public.t.a, or an empty string.
-std::string_view GetQualifier(const ast::ColumnReference& reference) {
-  const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
-  RejectFeatureIf(names.size() > 2, "a column name qualified by a database");
-  return names.empty() ? std::string_view() : names.back();
-}
-
 // No identifier has the byte 0.
 std::string MakeFieldName(std::string_view column, std::string_view field) {
   return fmt::format("{}{}{}", column, '\0', field);
@@ -101,6 +92,23 @@ std::string MakeFieldName(std::string_view column, std::string_view field) {
 Scope* FindLevelOfTable(Scope* level, std::string_view name) {
   while (level != nullptr && level->FindEntry(name) == nullptr) level = level->parent;
   return level;
+}
+
+// The table name in a reference such as t.a or public.t.a, or an empty string. With a schema, it must name a table of
+// that schema which has no alias.
+std::string_view GetQualifier(const ast::ColumnReference& reference, Scope* scope) {
+  const std::vector<std::string_view> names = GetNames({reference.fields, reference.n_fields - 1});
+  RejectFeatureIf(names.size() > 2, "a column name qualified by a database");
+  if (names.size() < 2) return names.empty() ? std::string_view() : names.back();
+  Scope* const innermost_level = FindLevelOfTable(scope, names[1]);
+  if (innermost_level == nullptr) return names[1];
+  for (Scope* level = innermost_level; level != nullptr; level = FindLevelOfTable(level->parent, names[1])) {
+    const ScopeEntry& entry = *level->FindEntry(names[1]);
+    if (entry.has_alias || entry.source == nullptr || entry.source->schema != names[0]) continue;
+    RejectFeatureIf(level != innermost_level, "a reference to a table that an inner query's table of that name hides");
+    return names[1];
+  }
+  throw Error(sql_state::kUndefinedTable, R"(invalid reference to FROM-clause entry for table "{}")", names[1]);
 }
 
 // The source that starts at `slot`, unless an outer join can replace it by NULLs.
@@ -149,12 +157,17 @@ Slot Binder::AllocateSlots(const Table& table) {
 void Binder::AddToScope(const Table& table, std::string_view name) {
   std::vector<ScopeEntry>& entries = scope_->entries;
   const size_t first_column = entries.empty() ? 0 : entries.back().first_slot + entries.back().table->columns.size();
-  entries.push_back({.table = &table, .name = name, .first_slot = static_cast<Slot>(first_column), .source = &table});
+  entries.push_back({.table = &table,
+                     .name = name,
+                     .first_slot = static_cast<Slot>(first_column),
+                     .source = &table,
+                     .has_alias = name != table.name});
 }
 
 void Binder::AddToScope(const Table& table, const ast::Relation& relation) {
   RejectFeatureIf(relation.alias != nullptr && relation.alias->n_colnames > 0, "a list of column aliases");
   AddToScope(table, relation.alias != nullptr ? relation.alias->aliasname : relation.relname);
+  scope_->entries.back().has_alias = relation.alias != nullptr;
 }
 
 Expression Binder::ImportValue(Expression value, Scope& owner, Scope& level) {
@@ -192,7 +205,7 @@ std::optional<Expression> Binder::FindColumn(std::string_view qualifier, std::st
 
 Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
   const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
-  const std::string_view qualifier = GetQualifier(reference);
+  const std::string_view qualifier = GetQualifier(reference, scope_);
   std::optional<Expression> value = FindColumn(qualifier, name);
   if (!value && name == "tableoid") value = BindTableOid(qualifier);
   if (!value) ThrowUndefinedColumn(reference);
@@ -212,7 +225,7 @@ std::optional<Expression> Binder::BindTableOid(std::string_view qualifier) {
 
 Expression Binder::BindFieldOfColumn(const ast::ColumnReference& reference, std::string_view field) {
   const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
-  std::optional<Expression> value = FindColumn(GetQualifier(reference), MakeFieldName(name, field));
+  std::optional<Expression> value = FindColumn(GetQualifier(reference, scope_), MakeFieldName(name, field));
   RejectFeatureIf(!value, "a field of a composite value");
   return std::move(*value);
 }
@@ -243,7 +256,7 @@ void Binder::AddOutput(std::string_view name, Expression value, OutputList& outp
 
 void Binder::ThrowUndefinedColumn(const ast::ColumnReference& reference) const {
   const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
-  const std::string_view qualifier = GetQualifier(reference);
+  const std::string_view qualifier = GetQualifier(reference, scope_);
   const bool is_schema_statement = parameter_types_ == nullptr;
   RejectFeatureIf(is_schema_statement && scope_->entries.empty(), "a column reference in a DEFAULT expression");
   if (!qualifier.empty() && FindLevelOfTable(scope_, qualifier) == nullptr) ThrowMissingTable(qualifier);
@@ -254,7 +267,7 @@ void Binder::ThrowUndefinedColumn(const ast::ColumnReference& reference) const {
       const auto is_field = [name](const Column& column) { return column.name.starts_with(MakeFieldName(name, "")); };
       RejectFeatureIf(std::ranges::any_of(entry.table->columns, is_field), "a composite value");
       if (entry.source == nullptr) continue;
-      if (std::ranges::count(kSystemColumnNames, name) > 0) RejectFeature(fmt::format("system column {}", name));
+      if (IsSystemColumn(name)) RejectFeature(fmt::format("system column {}", name));
       if (IsOmittedViewColumn(*entry.source, name)) {
         RejectFeature(fmt::format("column {} of system view {}", name, entry.source->name));
       }
@@ -287,7 +300,7 @@ std::optional<Expression> Binder::BindRowAsJson(const ast::Node& node) {
   if (node.node_case != HEXAD_AST_KIND(COLUMN_REF) || parameter_types_ == nullptr) return std::nullopt;
   const ast::ColumnReference& reference = *node.column_ref;
   if (!IsStar(node) && reference.n_fields > 1) return std::nullopt;
-  const std::string_view name = IsStar(node) ? GetQualifier(reference) : reference.fields[0]->string->sval;
+  const std::string_view name = IsStar(node) ? GetQualifier(reference, scope_) : reference.fields[0]->string->sval;
   Scope* const level = name.empty() ? nullptr : FindLevelOfTable(scope_, name);
   if (level == nullptr || (!IsStar(node) && FindColumn("", name))) return std::nullopt;
   const ScopeEntry& entry = *level->FindEntry(name);
@@ -305,7 +318,7 @@ std::optional<Expression> Binder::BindRowAsJson(const ast::Node& node) {
 }
 
 void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outputs) {
-  const std::string_view qualifier = GetQualifier(reference);
+  const std::string_view qualifier = GetQualifier(reference, scope_);
   Scope* const level = qualifier.empty() ? scope_ : FindLevelOfTable(scope_, qualifier);
   if (level == nullptr) ThrowMissingTable(qualifier);
   if (level->entries.empty()) throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");

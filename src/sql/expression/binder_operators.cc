@@ -208,6 +208,8 @@ Expression Binder::MakePrefixOperation(std::string_view name, Expression operand
                 "prefix operator {} does not apply to type {}", name, FormatTypeName({type}));
   }
   Expression zero = MakeConstant(type, type == TypeId::kNumeric ? Value(Numeric()) : Value(int64_t{0}));
+  // Only -0 gives both zeros the right sign: -0 - 0 is -0, and so is -0 + -0.
+  if (IsFloat(type)) zero.value = kNegativeFloatZero;
   zero.detail = kIsOperandOfSign;
   return MakeBinaryOperation(name, std::move(zero), std::move(operand));
 }

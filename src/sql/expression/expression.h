@@ -171,7 +171,8 @@ inline size_t GetAllocatedStringBytes(const Row& row) {
 
 // CompareValues, with the commonest representation inline.
 inline std::strong_ordering CompareNonNull(TypeId type, const Value& left, const Value& right) {
-  if (const auto* integer = std::get_if<int64_t>(&left)) return *integer <=> std::get<int64_t>(right);
+  if (const auto* integer = std::get_if<int64_t>(&left))
+    return NormalizeZero(type, *integer) <=> NormalizeZero(type, std::get<int64_t>(right));
   return CompareValues(type, left, right);
 }
 

@@ -24,6 +24,8 @@ struct ScopeEntry {
   bool are_columns_visible = true;
   // The stored table or system view, whose columns `table` may have renamed.
   const Table* source = nullptr;
+  // A schema cannot qualify an alias.
+  bool has_alias = false;
 
   [[nodiscard]] Expression GetValue(size_t column) const {
     if (!values.empty()) return values[column];

@@ -45,7 +45,9 @@ Value GetNumericAverage(const Arguments&, const AggregateState& state) { return 
 
 Value GetFloatAverage(const Arguments&, const AggregateState& state) {
   if (state.row_count == 0) return {};
-  return EncodeFloat(DecodeFloat(std::get<int64_t>(state.value)) / static_cast<double>(state.row_count));
+  // PostgreSQL's average starts its sum at 0, so that sum is never -0.
+  return EncodeFloat(DecodeFloat(NormalizeZero(kFloat8, std::get<int64_t>(state.value))) /
+                     static_cast<double>(state.row_count));
 }
 
 template <bool IsMax>

@@ -141,8 +141,9 @@ Value GetUserName(const Arguments& arguments) {
 
 Value ListCurrentSchemas(const Arguments& arguments) {
   std::vector<Value> names;
-  if (IsTrue(arguments[0])) names.emplace_back("pg_catalog");
-  std::ranges::copy(arguments.context.catalog.GetSearchPath(), std::back_inserter(names));
+  const std::vector<std::string>& schemas = arguments.context.catalog.GetSearchPath();
+  if (IsTrue(arguments[0]) && std::ranges::count(schemas, "pg_catalog") == 0) names.emplace_back("pg_catalog");
+  std::ranges::copy(schemas, std::back_inserter(names));
   return EncodeArray(arguments.GetResultType(), names);
 }
 

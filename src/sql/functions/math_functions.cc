@@ -27,6 +27,7 @@ int GetNumericSign(const Value& value) {
 
 Value ComputeAbsoluteValue(const Arguments& arguments) {
   const TypeId type = arguments.GetResultType();
+  if (IsFloat(type)) return EncodeFloat(std::abs(GetDouble(arguments, 0)));
   Value negation = type == kNumeric ? Value(Numeric()) : Value(int64_t{0});
   if (std::is_gteq(CompareNonNull(type, arguments[0], negation))) return arguments[0];
   ApplyArithmetic(kSubtract, type, negation, arguments[0]);

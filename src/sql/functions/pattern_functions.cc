@@ -16,7 +16,6 @@ namespace {
 
 using enum TypeId;
 
-constexpr char kInvalidEscapeSequence[] = "22025";
 constexpr char kInvalidRegularExpression[] = "2201B";
 // A match cannot be interrupted, and takes time in proportion to the product of the two sizes at worst.
 constexpr size_t kMaxMatchSteps = size_t{1} << 28;
@@ -44,7 +43,7 @@ bool MatchesLike(std::string_view text, std::string_view pattern, bool ignores_c
       continue;
     }
     if (ConsumeCharacter(pattern, '\\') && pattern.empty()) {
-      throw Error(kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+      throw Error(sql_state::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
     }
     if (!pattern.empty() &&
         (ignores_case ? absl::ascii_tolower(text[0]) == absl::ascii_tolower(pattern[0]) : text[0] == pattern[0])) {
@@ -69,7 +68,8 @@ Value ApplyLike(const Arguments& arguments) {
 // Rewrites the pattern of LIKE ... ESCAPE to use the backslash.
 Value ReplaceEscapeCharacter(const Arguments& arguments) {
   const std::string_view escape = arguments.GetText(1);
-  if (CountCharacters(escape) > 1) throw Error(kInvalidEscapeSequence, "escape string must be empty or one character");
+  if (CountCharacters(escape) > 1)
+    throw Error(sql_state::kInvalidEscapeSequence, "escape string must be empty or one character");
   std::string result;
   bool is_escaped = false;
   for (std::string_view pattern = arguments.GetText(0); !pattern.empty();) {

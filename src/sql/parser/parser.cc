@@ -40,6 +40,9 @@ std::shared_ptr<ParseTree> ParseText(const std::string& text) {
     // The library does not return the SQLSTATE.
     const char* code = sql_state::kSyntaxError;
     if (message.starts_with("invalid byte sequence")) code = sql_state::kCharacterNotInRepertoire;
+    // An E'' string is checked by the scanner. The parser gives the same message, as a syntax error, for U&''.
+    if (message == "invalid Unicode escape" && std::string_view(result.error->filename).ends_with("scan.l"))
+      code = sql_state::kInvalidEscapeSequence;
     if (message.find("not supported") != std::string_view::npos) code = sql_state::kFeatureNotSupported;
     Error error(code, "{}", message);
     error.position = result.error->cursorpos;

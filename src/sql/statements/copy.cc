@@ -59,7 +59,7 @@ class CopyFromPlan final : public WritePlan {
     Row row(table->columns.size());
     return TryRebuildWithRows(GetContext(), *table, GetRowCount(), [&]() -> const Row* {
       if (!ReadRow(reader, row, /*announces_row=*/false)) return nullptr;
-      QueueKeyChanges(GetContext(), *table, {}, row);
+      GetContext().foreign_keys.AddRowChange(*table, {.new_row = row});
       OnRowWritten(row);
       return &row;
     });

@@ -173,10 +173,7 @@ bool IsLockWaitForbidden(const ParsedStatement& statement) {
 
 QualifiedName FindTableName(const ParsedStatement& statement) {
   const ast::Relation* const relation = FindRelation(GetQueryNode(statement));
-  if (relation == nullptr || IsPresent(relation->catalogname) || IsSystemSchema(relation->schemaname) ||
-      FindSystemView(relation->schemaname, relation->relname) != nullptr) {
-    return {};
-  }
+  if (relation == nullptr || IsPresent(relation->catalogname) || IsSystemSchema(relation->schemaname)) return {};
   return GetQualifiedName(*relation);
 }
 

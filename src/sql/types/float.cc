@@ -54,10 +54,14 @@ void AppendShortestText(Float number, std::chars_format format, std::string& out
 int64_t EncodeFloat(double number) {
   if (std::isnan(number)) return std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN());
   const auto magnitude = std::bit_cast<int64_t>(std::abs(number));
-  return number < 0 ? -magnitude : magnitude;
+  if (!std::signbit(number)) return magnitude;
+  return magnitude == 0 ? kNegativeFloatZero : -magnitude;
 }
 
-double DecodeFloat(int64_t value) { return value < 0 ? -std::bit_cast<double>(-value) : std::bit_cast<double>(value); }
+double DecodeFloat(int64_t value) {
+  if (value == kNegativeFloatZero) return -0.0;
+  return value < 0 ? -std::bit_cast<double>(-value) : std::bit_cast<double>(value);
+}
 
 int64_t ParseFloat(TypeId type, std::string_view text) {
   return type == TypeId::kFloat4 ? ParseAs<float>(type, text) : ParseAs<double>(type, text);

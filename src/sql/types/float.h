@@ -1,7 +1,7 @@
 // real and double precision.
 //
-// A value is a double, held in an int64_t that sorts as PostgreSQL's floats do: NaN is the largest, and -0 is 0. So
-// comparisons, keys and sorts treat it as an integer.
+// A value is a double, held in an int64_t. After NormalizeZero it sorts as PostgreSQL's floats do, with NaN as the
+// largest, so comparisons, keys and sorts treat it as an integer.
 #pragma once
 
 #include <cstdint>

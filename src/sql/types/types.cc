@@ -235,7 +235,8 @@ void AppendEncodedValue(TypeId type, Format format, const Value& value, const Va
 }
 
 std::strong_ordering CompareValues(TypeId type, const Value& left, const Value& right) {
-  if (const auto* integer = std::get_if<int64_t>(&left)) return *integer <=> std::get<int64_t>(right);
+  if (const auto* integer = std::get_if<int64_t>(&left))
+    return NormalizeZero(type, *integer) <=> NormalizeZero(type, std::get<int64_t>(right));
   if (!std::holds_alternative<std::string>(left)) return CompareNumerics(left, right);
   const std::string_view left_text = std::get<std::string>(left);
   const std::string_view right_text = std::get<std::string>(right);
