@@ -42,6 +42,7 @@ struct Term {
   const std::shared_ptr<LogMerger> merger;
   const std::shared_ptr<GarbageCollector> collector;
   bool has_entry = false;
+  bool has_accepted_gap = false;
 };
 
 bool HaveSameUsers(const pb::UserSet& left, const pb::UserSet& right) {
@@ -211,13 +212,17 @@ class Archiver::Components {
     const std::vector<LogPiecePointer> pieces = spool_.ReadPieces(options_.max_entry_bytes);
     if (pieces.empty()) return absl::OkStatus();
     const bool has_gap = pieces.front()->begin > GetArchivedLsn();
-    // Only a later read of etcd shows every segment that has a record in the gap.
-    if (has_gap && metadata_lsn_ < pieces.front()->begin) return metadata_status_;
     // A standby may have the missing redo.
     if (has_gap && term_->has_entry) {
       EndTerm();
       return absl::OkStatus();
     }
+    if (has_gap && !std::exchange(term_->has_accepted_gap, true)) {
+      DiscardSpooledLog();
+      return absl::OkStatus();
+    }
+    // Only a later read of etcd shows every segment that has a record in the gap.
+    if (has_gap && metadata_lsn_ < pieces.front()->begin) return metadata_status_;
 
     ObjectContents contents;
     contents.header.set_id(environment_.DrawRandom());
@@ -252,6 +257,13 @@ class Archiver::Components {
     }
     HandleWrittenEntry();
     return absl::OkStatus();
+  }
+
+  // After a gap, no point is restorable before the next snapshots, which are of the newest redo. Archiving the older
+  // redo would only keep the spool full, and so cause the next gap.
+  void DiscardSpooledLog() {
+    spool_.TrimUpTo(follower_->GetStatus().ok() ? spool_.GetLastBegin() : follower_->GetPosition());
+    follower_->AcceptGap();
   }
 
   void CompleteEntry(pb::LogEntry& entry) {

@@ -69,7 +69,7 @@ void LogFollower::Run() {
   while (true) {
     position_ = std::max(position_, archived_lsn_);
     status_ = spool_.MakeSpace() ? FollowServer() : absl::ResourceExhaustedError("the spool is full");
-    Sleep(options_.write_period / kAttemptsPerPeriod);
+    if (!status_.ok()) Sleep(options_.write_period / kAttemptsPerPeriod);
   }
 }
 
@@ -106,46 +106,68 @@ absl::Status LogFollower::FollowServer() {
                       candidate.position.can_resume(), !candidate.position.is_writer(),
                       candidate.server->site == options_.site);
   });
-  const Lsn newest_lsn = Lsn::FromValue(
-      std::ranges::max_element(sources, {}, [](const Source& each) { return each.position.lsn(); })->position.lsn());
-  if (!source.position.can_resume() || source.position.lsn() < position_.GetValue()) {
-    if (newest_lsn <= position_) return absl::UnavailableError("the servers are behind the backup");
+  const Source& newest_source =
+      *std::ranges::max_element(sources, {}, [](const Source& each) { return each.position.lsn(); });
+  const bool has_gap = !source.position.can_resume() || source.position.lsn() < position_.GetValue();
+  if (has_gap) {
+    if (newest_source.position.lsn() <= position_.GetValue()) {
+      return absl::UnavailableError("the servers are behind the backup");
+    }
     // A server that has the redo may be slow to answer, and etcd may show a cut.
     if (!gap_time_) gap_time_ = GetTime();
-    if (position_ == Lsn() || GetTime() - *gap_time_ >= options_.takeover_timeout) {
-      if (position_ != Lsn()) spdlog::warn("no server has the redo from LSN {} to {}", position_, newest_lsn);
-      position_ = newest_lsn;
-      gap_time_.reset();
+    if (position_ != Lsn() && GetTime() - options_.takeover_timeout < *gap_time_) {
+      return absl::UnavailableError("no server has the redo that the backup lacks");
     }
-    return absl::UnavailableError("no server has the redo that the backup lacks");
+  }
+
+  // Any position that the archiver named could have left a small backlog again before the stream opens.
+  const Source& chosen_source = has_gap ? newest_source : source;
+  pb::OpenLogStream open_request;
+  if (!has_gap) open_request.set_position(position_.GetValue());
+  const TimePoint deadline = GetTime() + options_.request_timeout;
+  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel,
+                         OpenStream(environment_.GetNetwork(), chosen_source.server->address, open_request, deadline));
+  if (has_gap) {
+    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel->ReceiveFrame(deadline));
+    HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
+    if (frame.durable_lsn <= position_) return absl::UnavailableError("the servers are behind the backup");
+    if (position_ != Lsn()) spdlog::warn("no server has the redo from LSN {} to {}", position_, frame.durable_lsn);
+    position_ = frame.durable_lsn;
   }
   gap_time_.reset();
+  return ReceiveRedo(*channel, chosen_source.position.is_writer());
+}
 
-  pb::OpenLogStream open_request;
-  open_request.set_position(position_.GetValue());
-  HEXAD_ASSIGN_OR_RETURN(const std::unique_ptr<Channel> channel,
-                         OpenStream(environment_.GetNetwork(), source.server->address, open_request,
-                                    GetTime() + options_.request_timeout));
+bool LogFollower::CanResumeFromReplica() {
+  pb::LogPositionRequest request;
+  request.set_position(position_.GetValue());
+  return std::ranges::any_of(QueryServers(request), [this](const Source& source) {
+    return !source.position.is_writer() && source.position.can_resume() &&
+           source.position.lsn() >= position_.GetValue();
+  });
+}
+
+absl::Status LogFollower::ReceiveRedo(Channel& channel, bool is_writer) {
   // There is a commit in every write period, so a stream without one has a source that is cut off or deposed.
   const Duration progress_timeout = 2 * options_.write_period;
-  const TimePoint start_time = GetTime();
-  const bool has_replica = std::ranges::any_of(sources, [](const Source& each) { return !each.position.is_writer(); });
-  // The writer is left again for a replica, if there is one by then.
-  const TimePoint end_time = start_time + (has_replica ? 2 : 10) * options_.write_period;
+  TimePoint replica_check_time = GetTime() + progress_timeout;
   std::string incomplete_chunks;
-  for (TimePoint deadline = start_time + progress_timeout; spool_.MakeSpace();) {
-    const uint64_t received_bytes = channel->GetLargeFrameBytes();
-    const absl::StatusOr<std::string_view> payload = channel->ReceiveFrame(deadline);
+  for (TimePoint deadline = GetTime() + progress_timeout; spool_.MakeSpace();) {
+    const uint64_t received_bytes = channel.GetLargeFrameBytes();
+    const absl::StatusOr<std::string_view> payload = channel.ReceiveFrame(deadline);
     const std::pair previous_state(position_, incomplete_chunks.size());
     if (payload.ok()) HEXAD_RETURN_IF_ERROR(HandleFrame(*payload, incomplete_chunks));
     if (!absl::IsDeadlineExceeded(payload.status())) HEXAD_RETURN_IF_ERROR(payload.status());
     if (previous_state != std::pair(position_, incomplete_chunks.size()) ||
-        channel->GetLargeFrameBytes() != received_bytes) {
+        channel.GetLargeFrameBytes() != received_bytes) {
       status_ = absl::OkStatus();
       deadline = GetTime() + progress_timeout;
     }
     if (GetTime() >= deadline) return absl::DeadlineExceededError("the volume makes no commit");
-    if (source.position.is_writer() && GetTime() >= end_time && incomplete_chunks.empty()) break;
+    if (is_writer && GetTime() >= replica_check_time && incomplete_chunks.empty()) {
+      if (CanResumeFromReplica()) break;
+      deadline = replica_check_time = GetTime() + progress_timeout;
+    }
   }
   return absl::OkStatus();
 }

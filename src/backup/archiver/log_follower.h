@@ -20,6 +20,11 @@ class LogFollower {
   [[noreturn]] void Run();
   // The backup has the log up to `lsn`.
   void SkipTo(Lsn lsn) { archived_lsn_ = lsn; }
+  // The backup is about to get a gap. If the stream has ended, the next one starts at the newest redo, without waiting
+  // for a server that has older redo.
+  void AcceptGap() {
+    if (!status_.ok()) gap_time_ = TimePoint::min();
+  }
   // The end of the newest piece, or where the stream has begun.
   [[nodiscard]] Lsn GetPosition() const { return position_; }
   // The newest position of any server. Suspends.
@@ -39,6 +44,9 @@ class LogFollower {
   [[noreturn]] void RequestCommitsForever();
   void CrossKnownCuts();
   absl::Status FollowServer();
+  // Until the stream fails or the spool is full, or until a replica can replace the writer as the source.
+  absl::Status ReceiveRedo(Channel& channel, bool is_writer);
+  bool CanResumeFromReplica();
   absl::Status HandleFrame(std::string_view payload, std::string& incomplete_chunks);
   void AppendPiece(Lsn end, std::string_view chunks);
 

@@ -39,6 +39,7 @@ class LogSpool {
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
   // Requires a piece.
   [[nodiscard]] Lsn GetBegin() const { return entries_.front().begin; }
+  [[nodiscard]] Lsn GetLastBegin() const { return entries_.back().begin; }
   [[nodiscard]] uint64_t GetBytes() const { return memory_bytes_ + disk_bytes_; }
   // The oldest pieces, up to a gap or to about `max_bytes`. Drops one whose file cannot be read. Suspends.
   std::vector<LogPiecePointer> ReadPieces(size_t max_bytes);

@@ -1,12 +1,17 @@
 #include "volume/replica/log_service.h"
 
+#include <algorithm>
+
+#include "protocol/append_frame.h"
 #include "volume/replica/log_service.pb.h"
 
 namespace hexad::volume {
 namespace {
 
 // An archiver writes once a second, so it needs no frame sooner.
-constexpr Duration kFrameInterval = 20ms;
+constexpr Duration kMaxFrameInterval = 20ms;
+// The backlog must hold the redo of one frame interval, at up to 1 GB/s.
+constexpr Duration kFrameIntervalPerBacklogByte = 1ns;
 
 }  // namespace
 
@@ -27,9 +32,18 @@ void AddLogServiceHandlers(RpcServer& server, RedoBacklog& backlog, const LogSer
         reply.set_can_resume(backlog.HasRedoAfter(Lsn::FromValue(request.position())));
         return absl::OkStatus();
       });
-  server.HandleStreams<pb::OpenLogStream>([&backlog, is_detached](const pb::OpenLogStream& request, Channel& channel) {
-    return backlog.SendRedo(channel, Lsn::FromValue(request.position()), kFrameInterval, is_detached);
-  });
+  server.HandleStreams<pb::OpenLogStream>(
+      [&backlog, host, is_detached](const pb::OpenLogStream& request, Channel& channel) {
+        Lsn position = Lsn::FromValue(request.position());
+        if (position == Lsn()) {
+          position = host.get_durable_lsn();
+          AppendFrameHeader(position, Lsn(), channel.BeginFrame());
+          channel.EndFrame();
+        }
+        const Duration frame_interval =
+            std::min<Duration>(kMaxFrameInterval, backlog.GetMaxBytes() * kFrameIntervalPerBacklogByte);
+        return backlog.SendRedo(channel, position, frame_interval, is_detached);
+      });
 }
 
 }  // namespace hexad::volume

@@ -56,6 +56,7 @@ class RedoBacklog {
   // full. Returns an error when the stream fails or falls behind. Returns OK, without suspending again, once
   // `should_stop` has returned true; that is called after each frame.
   absl::Status SendRedo(Channel& channel, Lsn position, Duration frame_interval, absl::FunctionRef<bool()> should_stop);
+  [[nodiscard]] size_t GetMaxBytes() const { return max_bytes_; }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
 
  private:

@@ -1,4 +1,3 @@
 hexad_add_test(simulated_backup_test
   SOURCES archived_cluster.cc archiver_test.cc random_faults_test.cc restore_test.cc restored_cluster.cc
   LIBRARIES hexad_backup_service hexad_simulated_cluster)
-hexad_add_known_issues(simulated_backup_test SmallSpoolRepeatsBackupGaps)

@@ -4,7 +4,6 @@
 #include "backup/format/object_names.h"
 #include "backup/restore_pin.h"
 #include "simulation/backup/archived_cluster.h"
-#include "simulation/known_issue.h"
 
 namespace hexad::simulation {
 namespace {
@@ -153,29 +152,32 @@ TEST_F(ArchiverTest, WritesEarlyWhenTheSpoolFills) {
   });
 }
 
-// The spool overflows again while the archiver waits for a standby to fill the previous gap.
-TEST(KnownIssueTest, DISABLED_SmallSpoolRepeatsBackupGaps) {
-  ExpectRequirement([](uint64_t seed, bool has_trigger) {
-    ClusterConfiguration configuration = CreateSmallConfiguration();
-    configuration.volume.replica_backlog_bytes = 32 << 10;
-    backup::ArchiverOptions options = CreateSmallArchiverOptions();
-    options.spool_memory_bytes = 16 << 10;
-    options.spool_disk_bytes = 32 << 10;
-    options.takeover_timeout = 1s;
-    SimulatedObjectStore store;
-    if (!has_trigger) options.spool_disk_bytes = 16 << 20;
-    ArchivedCluster source(seed, configuration, options, store);
-    uint64_t gap_count = 0;
-    source.Run([&] {
-      source.GetOperator().RequireCommit();
-      source.RequireCurrentBackup();
-      store.options.is_available = false;
-      source.RunLoad(3s);
-      store.options = {};
-      source.RunLoad(9s);
-      gap_count = source.GetProbeCount("backup.gap");
-    });
-    return gap_count <= 1;
+// The spool overflows again while the archiver waits for a standby to fill the gap.
+TEST_F(ArchiverTest, HealsAGapUnderLoadWithASmallSpool) {
+  configuration = CreateSmallConfiguration();
+  configuration.volume.replica_backlog_bytes = 32 << 10;
+  options.spool_memory_bytes = 16 << 10;
+  options.spool_disk_bytes = 32 << 10;
+  options.takeover_timeout = 1s;
+  RunScript([&] {
+    store.options.is_available = false;
+    source->RunLoad(3s);
+    store.options = {};
+    source->RunLoad(8s);
+    const int64_t time_us = ArchivedCluster::GetWallTimeUs();
+    source->RunLoad(1s);
+    EXPECT_EQ(source->GetProbeCount("backup.gap"), 1);
+    EXPECT_TRUE(source->CheckRestore({.time_us = time_us}).ok());
+  });
+}
+
+TEST_F(ArchiverTest, FollowsABacklogOfMillisecondsWithoutAGap) {
+  configuration.server_count = 1;
+  configuration.volume.replica_backlog_bytes = 4 << 10;
+  RunScript([&] {
+    source->RunLoad(5s);
+    source->RequireCurrentBackup();
+    EXPECT_EQ(CountRanges(), 1);
   });
 }
 
