@@ -294,6 +294,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [What was tried for each known issue of release 0.2.1](bugs/attempts_at_known_issues.md)
 - [Three simulator seeds that fail](bugs/failing_simulator_seeds.md)
+- [The simulator's fault budget omitted the nodes that an episode declared lost](bugs/fault_budget_omits_declared_loss.md)
 - [Loosened checks and unreliable tests](bugs/loosened_checks.md)
 - [The manual contradicted itself](bugs/manual_contradictions.md)
 - [Two simulated tests passed only for some seeds](bugs/seed_dependent_controller_tests.md)

@@ -53,6 +53,38 @@ bool IsSettled(const pb::Membership& membership) {
          });
 }
 
+// The nodes whose damaged WAL tails may stop a recovery or repair (docs/protocol.md, I6). This repeats
+// QuorumRule::IsBlockedByDamage, so that a defect in it or in its inputs is detected.
+std::set<std::string> ListBlockingDamagedNodes(const metadata::VolumeView& view, const NodeStatuses& statuses) {
+  const auto count_votes = [](const std::map<std::string, int>& site_counts) {
+    int vote_count = 0;
+    for (const auto& [site, count] : site_counts) vote_count += std::min(count, 2);
+    return vote_count;
+  };
+  std::set<std::string> blocking_nodes;
+  for (const pb::Membership& membership : ListUsedMemberships(view)) {
+    std::map<std::string, int> lost_counts;
+    std::map<std::string, int> missing_or_damaged_counts;
+    std::set<std::string> damaged_nodes;
+    bool has_declared_loss = false;
+    for (const pb::Copy& voter : membership.voters()) {
+      const pb::NodeRecord& node = *std::ranges::find(view.nodes, voter.node(), &pb::NodeRecord::name);
+      const pb::CopyStatus* status = FindCopyStatus(statuses, voter);
+      const bool is_lost = node.is_declared_lost() || node.incarnation() != voter.incarnation() ||
+                           (status != nullptr && status->state() == pb::COPY_FAILED);
+      const bool is_damaged = !is_lost && status != nullptr && status->has_damaged_tail();
+      has_declared_loss |= node.is_declared_lost();
+      lost_counts[voter.site()] += is_lost ? 1 : 0;
+      missing_or_damaged_counts[voter.site()] += is_lost || is_damaged || status == nullptr ? 1 : 0;
+      if (is_damaged) damaged_nodes.insert(voter.node());
+    }
+    if ((has_declared_loss || count_votes(lost_counts) >= 2) && count_votes(missing_or_damaged_counts) >= 4) {
+      blocking_nodes.merge(damaged_nodes);
+    }
+  }
+  return blocking_nodes;
+}
+
 }  // namespace
 
 template <typename Reply>
@@ -170,6 +202,9 @@ void ClusterOperator::AcceptWalDamage() {
     const pb::ClusterStatus status =
         Call<pb::ClusterStatus>(*controller, pb::ClusterStatusRequest(), kStatusTimeout).value_or(pb::ClusterStatus());
     for (const std::string& node : status.read_quorum_wait().damaged_nodes()) {
+      // An unjustified wait remains, and fails the check of progress.
+      const NodeStatuses statuses = FetchNodeStatuses();
+      if (!ListBlockingDamagedNodes(cluster_.ReadVolume(), statuses).contains(node)) continue;
       RecordProbe("operator.accept_wal_damage");
       HEXAD_CHECK(cluster_.GetStore().AcceptWalDamage(node, kNoDeadline).ok());
     }

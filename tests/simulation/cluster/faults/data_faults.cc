@@ -298,11 +298,12 @@ void HideCommitsBehindOldDisks(FaultContext& context) {
                         : roles.old[index]->GetDisk().RestoreSnapshot(snapshots[index]);
   }
   DestroyDisks(context, roles.lost);
-  // Beyond the fault model, but the damage is visible.
+  // Beyond the fault model, but the damage is visible. A later rollback would remove that evidence.
   if (damages_last_groups && !is_partition && !had_damage && roles.old.size() == kMaxSilentFaultCount) {
     RecordProbe("hidden_commit.holders_declared_lost");
     // A node that detects its loss by a recorded position refuses to start until the holders have returned.
     context.AllowExit(roles.old);
+    context.budget.ChargeDeclaredLoss(roles.holders);
     context.cluster_operator.DeclareLost(roles.holders);
   }
   if (has_new_commit()) {

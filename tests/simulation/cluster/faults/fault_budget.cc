@@ -98,6 +98,14 @@ bool FaultBudget::BeginFault(const Machines& nodes, Damage damage) {
   return true;
 }
 
+void FaultBudget::ChargeDeclaredLoss(const Machines& nodes) {
+  for (const Machine* node : nodes) {
+    NodeState& state = states_[node->name];
+    state.damage = std::max(state.damage, Damage::kLost);
+    ++state.fault_count;
+  }
+}
+
 void FaultBudget::EndFault(const Machines& nodes) {
   for (const Machine* node : nodes) {
     states_.at(node->name).is_reserved = false;

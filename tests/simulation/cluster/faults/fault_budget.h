@@ -36,6 +36,9 @@ class FaultBudget {
   [[nodiscard]] bool IsAllowed(const Machines& nodes, Damage damage) const;
   // If IsAllowed, charges the damage, reserves the disks until EndFault, and returns true.
   bool BeginFault(const Machines& nodes, Damage damage);
+  // Charges `nodes` as lost even if that exceeds the fault model. No fault that destroys data is then allowed, also on
+  // a node that is charged already, until enough nodes have been repaired.
+  void ChargeDeclaredLoss(const Machines& nodes);
   // The damage stays charged until ReleaseRepairedNodes finds it repaired.
   void EndFault(const Machines& nodes);
   [[nodiscard]] bool IsReserved(const Machine& node) const;

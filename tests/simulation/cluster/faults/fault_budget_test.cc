@@ -23,6 +23,24 @@ TEST(FaultBudgetTest, AllowsThreeFaultsOfWhichTwoAreSilent) {
   RunScenario(configuration, script, 1);
 }
 
+TEST(FaultBudgetTest, DeclaredLossBeyondFaultModelForbidsFurtherDamageUntilRepair) {
+  const auto script = [](Scenario& scenario) {
+    FaultBudget budget(scenario, scenario.GetOperator());
+    const Machines old_nodes = scenario.GetMachines({"a0", "b0"});
+    ASSERT_TRUE(budget.BeginFault(old_nodes, Damage::kOld));
+    budget.EndFault(old_nodes);
+    EXPECT_TRUE(budget.IsAllowed(old_nodes, Damage::kOld));
+    budget.ChargeDeclaredLoss(scenario.GetMachines({"c0"}));
+    EXPECT_TRUE(budget.IsAllowed(old_nodes, Damage::kOld)) << "three faults are within the fault model";
+    budget.ChargeDeclaredLoss(scenario.GetMachines({"c1"}));
+    EXPECT_FALSE(budget.IsAllowed(old_nodes, Damage::kOld));
+    EXPECT_TRUE(budget.IsAllowed(old_nodes, Damage::kNone));
+    budget.ReleaseRepairedNodes();
+    EXPECT_FALSE(budget.HasDamage());
+  };
+  RunScenario(CreateSmallConfiguration(), script, 1);
+}
+
 TEST(FaultBudgetTest, VoterOnUnregisteredDiskCountsAsLost) {
   const auto script = [](Scenario& scenario) {
     FaultBudget budget(scenario, scenario.GetOperator());
