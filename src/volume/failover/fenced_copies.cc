@@ -62,7 +62,7 @@ bool FencedCopies::HasFencedEveryCopy() {
   return std::ranges::all_of(routes_, is_fenced) && (log_route_ == nullptr || is_fenced(log_route_));
 }
 
-bool FencedCopies::ReachesLogWriteQuorum() const {
+bool FencedCopies::ReachesLogQuorums() const {
   if (log_route_ == nullptr) return false;
   const Route& route = *log_route_;
   NodeSurvey<pb::NodeStatus> survey(GetTime() + state_.options.silence_timeout);
@@ -73,7 +73,8 @@ bool FencedCopies::ReachesLogWriteQuorum() const {
     return true;
   };
   while (survey.CollectReplies(add_node)) {
-    if (route.rule.IsWriteQuorum(answering & ~survey.GetReadReplies(route).lost)) return true;
+    const MemberSet usable = answering & ~survey.GetReadReplies(route).lost;
+    if (route.rule.IsWriteQuorum(usable) && route.rule.IsReadQuorum(usable)) return true;
   }
   return false;
 }

@@ -55,9 +55,9 @@ class FencedCopies {
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums, which
   // the observer does not see.
   bool HasFencedEveryCopy();
-  // True if the nodes of a write quorum of the log segment answer, also before they have created their copies.
-  // Suspends.
-  [[nodiscard]] bool ReachesLogWriteQuorum() const;
+  // True if the nodes of both a write quorum and a read quorum of the log segment answer, also before they have created
+  // their copies. Suspends.
+  [[nodiscard]] bool ReachesLogQuorums() const;
 
   [[nodiscard]] Source FindSource(const Route& route, bool uses_log_only_copies = true) const;
   // Passes each source's chunks above `get_read_lsn(segment)` to `add_chunk`, in order.

@@ -249,10 +249,10 @@ class RecoveryAttempt {
     spdlog::warn("cannot catch up: {}", GetMessage(status));
   }
 
-  // Nine voters without a write quorum have no read quorum either, so no later recovery could clear the flag.
+  // Without a read quorum of the log segment, no later recovery could clear the flag, and no voter could be replaced.
   bool ShouldUseLogSegment() {
     if (!state_.topology.ShouldUseLogSegment()) return false;
-    if (UsesLogSegment(volume_epoch_) || copies_.ReachesLogWriteQuorum()) return true;
+    if (UsesLogSegment(volume_epoch_) || copies_.ReachesLogQuorums()) return true;
     RecordProbe("recovery.log_nodes_unreachable");
     spdlog::warn("committing without the log segment until the next switchover: too few log nodes answer");
     return false;

@@ -202,6 +202,31 @@ TEST_P(LogRecoveryTest, FlagIsNotSetWhileTheLogNodesAreDown) {
   });
 }
 
+// Four votes commit, but neither a recovery nor a replacement could follow if the other five were lost.
+TEST_P(LogRecoveryTest, FlagIsNotSetWithoutAReadQuorumOfLogNodes) {
+  RunTest([&] {
+    SetLogNodesDraining(true);
+    ASSERT_TRUE(RestartWriter());
+    ASSERT_FALSE(UsesLogSegment(ReadVolumeEpoch()));
+    Scenario::CutPower(scenario_.GetMachines({"log-a1", "log-a2", "log-b2", "log-c0", "log-c2"}));
+    SetLogNodesDraining(false);
+    ASSERT_TRUE(RestartWriter());
+    EXPECT_FALSE(UsesLogSegment(ReadVolumeEpoch()));
+    CommitMarker('b');
+    ASSERT_TRUE(RestartWriter());
+    ExpectMarker('b');
+
+    // Unverified copies count, because the new writer verifies them.
+    Scenario::StartStoppedMachines(scenario_.GetMachines({"log-a1", "log-a2"}));
+    Sleep(1s);
+    ASSERT_TRUE(RestartWriter());
+    EXPECT_TRUE(UsesLogSegment(ReadVolumeEpoch()));
+    Sleep(1s);
+    ASSERT_TRUE(RestartWriter());
+    ExpectMarker('b');
+  });
+}
+
 TEST_P(LogRecoveryTest, LeaseRevealsACommitThatRestoredLogDisksLack) {
   RunTest([&] {
     scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), true);
