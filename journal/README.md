@@ -267,6 +267,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Status and verification
 
+- [With log nodes, `hexad verify` replaced an expired snapshot with another expired one](bugs/verification_renews_expired_snapshot.md)
 - [A replica without a writer had no lag metric](bugs/detached_replica_has_no_lag_metric.md)
 - [`status --wait` passed between the crashes of a controller](bugs/healthy_while_controller_crashes.md)
 - [`status --wait` passed while a site was far behind](bugs/healthy_while_site_lags.md)

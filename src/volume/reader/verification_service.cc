@@ -11,6 +11,7 @@ namespace hexad::volume {
 namespace {
 
 constexpr Duration kReplyPeriod = 1s;
+constexpr Duration kDistributionPollPeriod = 10ms;
 // Without a request for this long, a run pauses.
 constexpr Duration kInterruptionTimeout = 5s;
 // A paused run holds three bits for each page of the volume. It also ends when another starts.
@@ -114,16 +115,15 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
     if (snapshot) held_snapshots_.insert(*snapshot);
     oldest_snapshot_ = held_snapshots_.empty() ? Lsn::GetMax() : *held_snapshots_.begin();
   };
+  // The copies can be compared only up to the readable LSN. It should cover the commits before the request. The
+  // snapshot is chosen after this wait, and renewed without one, since the wait can exceed a snapshot's lifetime.
+  const Lsn commit_lsn = state_.commit_lsn.GetLsn();
+  const TimePoint deadline = GetTime() + state_.options.silence_timeout;
+  while (state_.tail_index.GetReadableLsn(commit_lsn) < commit_lsn && GetTime() < deadline)
+    Sleep(kDistributionPollPeriod);
   const auto acquire_snapshot = [&] {
     // If the read point passes it before it is held, the comparison takes that for an expiry.
-    const Lsn commit_lsn = state_.commit_lsn.GetLsn();
-    hold_snapshot(commit_lsn);
-    // The copies can be compared only up to where the log has been distributed.
-    const TimePoint deadline = GetTime() + state_.options.silence_timeout;
-    while (state_.tail_index.GetReadableLsn(commit_lsn) < commit_lsn && GetTime() < deadline) {
-      Sleep(state_.options.mark_interval);
-    }
-    hold_snapshot(state_.tail_index.GetReadableLsn(commit_lsn));
+    hold_snapshot(state_.tail_index.GetReadableLsn(state_.commit_lsn.GetLsn()));
     return *held_snapshot;
   };
   absl::Status status = CompareCopies(
