@@ -304,7 +304,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
-- [A writer that outlives a restore of every disk makes the intact log unusable (open)](bugs/restore_under_running_writer.md)
+- [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)

@@ -68,13 +68,8 @@ def test_restored_cluster_opens_at_the_snapshot_after_consent(create_cluster):
     cluster.verify_copies()
 
 
-class PrefixIsRefused(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=PrefixIsRefused, strict=True, reason="a known issue")
 def test_writer_that_outlives_the_restore_leaves_the_prefix_usable(create_cluster):
-    """Its frames carry a minimum read point that no restored copy has reached."""
+    """It has a minimum read point that no restored copy has reached."""
     def wait_for_writer_status(predicate, description):
         cluster.wait_for_status(
             lambda status: any(server["role"] == "writer" and predicate(server) for server in status["servers"]),
@@ -89,8 +84,7 @@ def test_writer_that_outlives_the_restore_leaves_the_prefix_usable(create_cluste
     wait_for_writer_status(lambda writer: not writer["unreachable_nodes"], "the writer reaches every node")
     cluster.cut_power("server")
     cluster.start_processes("server")
-    if CONSENT_ADVICE not in (report := wait_for_loss_report(cluster)):
-        raise PrefixIsRefused(report)
+    assert CONSENT_ADVICE in wait_for_loss_report(cluster)
     cluster.run_command("recover", "--accept-data-loss")
     expect_version(cluster, 1)
 

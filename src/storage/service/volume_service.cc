@@ -85,11 +85,13 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
-  reply.set_min_read_point(store_.GetEpochs().GetMinReadPoint().GetValue());
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    // No cut can shorten a delta file either.
-    if (copy->HasPages())
-      reply.set_min_read_point(std::max(reply.min_read_point(), copy->manifest_base.lsn.GetValue()));
+    // No cut can shorten a page file or a delta file. A log node has neither, and so does not bound the cut.
+    if (!copy->is_log_only) {
+      const Lsn delta_end = copy->IsUsable() ? copy->manifest_base.lsn : Lsn();
+      reply.set_min_read_point(
+          std::max({reply.min_read_point(), store_.GetEpochs().GetMinReadPoint().GetValue(), delta_end.GetValue()}));
+    }
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(status);
     status.set_has_damaged_tail(store_.HasDamagedTail(*copy));

@@ -27,6 +27,12 @@ std::string_view GetFramePrefix(std::string_view chunks) {
   return chunks.substr(0, chunks.size() - rest.size());
 }
 
+// A connection's first reply lists every copy of the node.
+bool IsNodeVerified(const pb::AppendReply& first_reply) {
+  const auto is_ready = [](const pb::CopyStatus& status) { return status.state() == pb::COPY_READY; };
+  return !first_reply.copies().empty() && std::ranges::all_of(first_reply.copies(), is_ready);
+}
+
 }  // namespace
 
 AppendStream::AppendStream(Network& network, EventLoop& loop, const Node& node, const pb::VolumeEpoch& volume_epoch,
@@ -170,6 +176,7 @@ absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply
   first_redo_frame_number_ = UINT64_MAX;
   HEXAD_RETURN_IF_ERROR(ReceiveReply(channel, first_reply_deadline));
   incarnation_ = reply_.incarnation();
+  if (!IsNodeVerified(reply_)) restart_time_ = GetReplyTime();
   last_answer_time_ = GetTime();
   if (!has_timed_out_) MarkReachable();
 
@@ -236,6 +243,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     owner_.HandleHealthChange();
   }
   owner_.HandleReply(node_, reply_);
+  reply_time_.store(GetTime(), std::memory_order_relaxed);
   return absl::OkStatus();
 }
 
@@ -279,7 +287,7 @@ void AppendStream::QueueTargetsFrame(Channel& channel) {
 
 void AppendStream::QueueFrame(Channel& channel) {
   const std::string_view chunks = GetFramePrefix(std::string_view(queue_).substr(queue_offset_));
-  const AppendFrame header = owner_.GetFrameHeader();
+  const AppendFrame header = owner_.GetFrameHeader(restart_time_);
   std::string& output = channel.BeginFrame();
   AppendFrameHeader(header.durable_lsn, header.min_read_point, output);
   output.append(chunks);

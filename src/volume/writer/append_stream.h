@@ -41,8 +41,9 @@ class AppendStream {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // The durable points for a frame that is about to be sent.
-    virtual AppendFrame GetFrameHeader() = 0;
+    // The durable points for a frame that is about to be sent. The node may have started on an old disk just before
+    // `restart_time`.
+    virtual AppendFrame GetFrameHeader(TimePoint restart_time) = 0;
     // Appends the chunks above `after_lsn` that the node needs. Returns an LSN if they continue above it.
     virtual std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) = 0;
     virtual pb::VerificationTargets ListVerificationTargets(const Node& node) = 0;
@@ -73,6 +74,8 @@ class AppendStream {
   [[nodiscard]] NodeHealth GetHealth() const {
     return {silent_since_, incarnation_, held_percent_, space_level_, projected_space_level_, released_space_level_};
   }
+  // When the owner last finished handling a reply.
+  [[nodiscard]] TimePoint GetReplyTime() const { return reply_time_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -132,8 +135,11 @@ class AppendStream {
   // Heartbeats do not count: one may be in flight at every ResendIfIdle, because both have the same period.
   uint64_t last_chunk_frame_number_ = 0;
   TimePoint last_answer_time_;
+  // When a connection's first reply last failed to show that the node is verified (I6).
+  TimePoint restart_time_ = TimePoint::min();
   pb::AppendReply reply_;
 
+  std::atomic<TimePoint> reply_time_ = TimePoint::min();
   std::atomic<TimePoint> silent_since_;
   std::atomic<bool> is_relayed_ = false;
   std::atomic<uint64_t> incarnation_ = 0;

@@ -79,6 +79,21 @@ void ChunkReplicator::ResendIfStuck() {
   }
 }
 
+TimePoint ChunkReplicator::FindIntactTime() const {
+  const std::scoped_lock lock(mutex_);
+  TimePoint intact_time = TimePoint::max();
+  for (const RoutePointer& route : routes_) {
+    const MemberSet members = tracker_.GetConnectedMembersAtPgcl(route->segment);
+    TimePoint reply_time = TimePoint::min();
+    for (size_t index = 0; index < route->nodes.size(); ++index) {
+      if ((members & GetMemberBit(index)) == 0) continue;
+      reply_time = std::max(reply_time, FindStream(*route->nodes[index])->GetReplyTime());
+    }
+    intact_time = std::min(intact_time, reply_time);
+  }
+  return std::min(intact_time, GetTime());
+}
+
 void ChunkReplicator::CollectState(ReplicationState& state) const {
   const std::scoped_lock lock(mutex_);
   for (const RoutePointer& route : routes_) {

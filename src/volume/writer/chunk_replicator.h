@@ -33,7 +33,8 @@ class ChunkReplicator : protected AppendStream::Owner {
     pb::VolumeEpoch volume_epoch;
     // A node's silence continues from here until the node answers.
     SiteSilence inherited_silence;
-    std::function<AppendFrame()> get_frame_header;
+    // As in AppendStream::Owner.
+    std::function<AppendFrame(TimePoint restart_time)> get_frame_header;
     std::function<void()> handle_health_change;
     // A node is in a newer epoch.
     std::function<void(const Node&)> handle_fence;
@@ -55,6 +56,8 @@ class ChunkReplicator : protected AppendStream::Owner {
   // Permanently disconnects from the nodes. No route may be adopted afterwards.
   void StopStreams();
 
+  // The latest time since which, for every segment, a node that holds all of it up to PGCL has replied.
+  [[nodiscard]] TimePoint FindIntactTime() const;
   void CollectState(ReplicationState& state) const;
   // The highest AppendReply.held_percent of any reachable node.
   [[nodiscard]] uint32_t GetHeldPercent() const;
@@ -81,7 +84,7 @@ class ChunkReplicator : protected AppendStream::Owner {
   bool is_stopped_ = false;
 
  private:
-  AppendFrame GetFrameHeader() override { return context_.get_frame_header(); }
+  AppendFrame GetFrameHeader(TimePoint restart_time) override { return context_.get_frame_header(restart_time); }
   pb::VerificationTargets ListVerificationTargets(const Node& node) override;
   void HandleReply(const Node& node, const pb::AppendReply& reply) override;
   void HandleDisconnection(const Node& node) override;

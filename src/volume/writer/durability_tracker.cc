@@ -79,8 +79,12 @@ bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& sta
   }
   Segment& segment = segments_[index];
   const bool is_usable = HasKnownScl(status.state());
-  const Acknowledgement acknowledgement{status.copy_id(), status.membership_epoch(), is_usable,
-                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(), &node};
+  const Acknowledgement acknowledgement{status.copy_id(),
+                                        status.membership_epoch(),
+                                        is_usable,
+                                        /*is_connected=*/true,
+                                        is_usable ? Lsn::FromValue(status.scl()) : Lsn(),
+                                        &node};
   std::erase_if(segment.deferred, [&](const Acknowledgement& other) { return other.copy_id == status.copy_id(); });
   if (!TryCount(segment, acknowledgement)) {
     RecordProbe("volume.deferred_acknowledgement");
@@ -110,11 +114,14 @@ void DurabilityTracker::PrefetchSegment(SegmentId segment) const {
 
 void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
   for (Segment& segment : segments_) {
-    if (segment.pending.empty()) continue;
-    std::erase_if(segment.deferred, [&](const Acknowledgement& deferred) { return deferred.node == &node; });
+    const bool has_pending_chunks = !segment.pending.empty();
     for (Acknowledgement& counted : segment.counted) {
-      if (counted.node == &node) counted.scl = Lsn();
+      if (counted.node != &node) continue;
+      counted.is_connected = false;
+      if (has_pending_chunks) counted.scl = Lsn();
     }
+    if (!has_pending_chunks) continue;
+    std::erase_if(segment.deferred, [&](const Acknowledgement& deferred) { return deferred.node == &node; });
   }
 }
 
@@ -211,6 +218,12 @@ BatchPointer DurabilityTracker::TakeCompleteBatch() {
 MemberSet DurabilityTracker::GetMembersAt(const Route& route, Lsn lsn) const {
   const bool is_adopted = route.segment < segments_.size() && segments_[route.segment].route.get() == &route;
   return is_adopted ? GetMembersAt(segments_[route.segment], lsn) : ~MemberSet{0};
+}
+
+MemberSet DurabilityTracker::GetConnectedMembersAtPgcl(SegmentId segment_id) const {
+  const Segment& segment = segments_[GetIndex(segment_id)];
+  return GetMembersAt(segment, segment.pgcl) &
+         segment.route->rule.SelectMembers([&](size_t index) { return segment.counted[index].is_connected; });
 }
 
 MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {

@@ -72,6 +72,8 @@ class DurabilityTracker {
 
   // The members of `route` that are known to have reached `lsn`. All of them, if `route` is not the adopted one.
   [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const;
+  // The members that have reached PGCL, according to their nodes' current streams.
+  [[nodiscard]] MemberSet GetConnectedMembersAtPgcl(SegmentId segment) const;
   // The members that have reported an unknown SCL.
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
@@ -88,6 +90,8 @@ class DurabilityTracker {
     uint64_t copy_id = 0;
     uint32_t membership_epoch = 0;
     bool is_usable = true;
+    // The stream that delivered it has not ended.
+    bool is_connected = false;
     Lsn scl;
     const Node* node = nullptr;
   };

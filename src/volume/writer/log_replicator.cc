@@ -102,9 +102,9 @@ void LogReplicator::SelectFedMembers(TimePoint now) {
   }
 }
 
-// Each later frame carries a VDL at least as high, to which a log copy trims.
+// Later frames carry a VDL at least as high, to which a log copy trims.
 void LogReplicator::DropDistributedBatches() {
-  const Lsn durable_lsn = context_.get_frame_header().durable_lsn;
+  const Lsn durable_lsn = context_.get_frame_header(/*restart_time=*/TimePoint::min()).durable_lsn;
   while (!retained_batches_.empty() && retained_batches_.front()->end <= durable_lsn) retained_batches_.pop_front();
 }
 

@@ -17,7 +17,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
       context_{.state = state,
                .volume_epoch = log.volume_epoch,
                .inherited_silence = std::move(inherited_silence),
-               .get_frame_header = [this] { return GetFrameHeader(); },
+               .get_frame_header = [this](TimePoint restart_time) { return GetFrameHeader(restart_time); },
                .handle_health_change = [this] { health_changed_.Notify(); },
                .handle_fence = callbacks_.handle_fence},
       buffer_(state.environment.GetClock(), GetOpenedLsn(log.volume_epoch), state.options.max_batch_bytes,
@@ -115,7 +115,15 @@ bool LogWriter::WaitForDistribution(TimePoint deadline) {
   return true;
 }
 
-AppendFrame LogWriter::GetFrameHeader() const {
+// If every disk has been restored, the read points would make the nodes store or trim the restored log's last chunks,
+// which need not end a transaction. No prefix could be opened then. So a restarted node gets no read point until every
+// data segment has been found intact since.
+AppendFrame LogWriter::GetFrameHeader(TimePoint restart_time) {
+  if (restart_time > intact_time_.load()) {
+    RecordProbe("volume.read_points_withheld");
+    needs_intact_time_ = true;
+    return {};
+  }
   // In this order, so that the minimum read point is at most the durable LSN.
   const Lsn min_read_point = min_read_point_;
   return {GetDurableLsn(), min_read_point, {}};
@@ -150,6 +158,7 @@ void LogWriter::PublishCommits() {
 Availability LogWriter::MonitorNodes(Duration period) {
   health_changed_.Wait(GetTime() + period);
   const TimePoint now = GetTime();
+  if (needs_intact_time_.exchange(false)) intact_time_ = std::max(intact_time_.load(), data_.FindIntactTime());
   ReplicationState replication;
   for (ChunkReplicator* replicator : replicators_) {
     replicator->ResendIfStuck();

@@ -65,7 +65,7 @@ class LogWriter {
 
  private:
   [[noreturn]] void RunSealer();
-  [[nodiscard]] AppendFrame GetFrameHeader() const;
+  AppendFrame GetFrameHeader(TimePoint restart_time);
   // Those of the replicator whose quorums commit.
   ChunkReplicator::Callbacks GetCommitCallbacks();
   void HandleCompleteBatch(const BatchPointer& batch);
@@ -89,6 +89,9 @@ class LogWriter {
 
   alignas(64) std::atomic<uint32_t> segment_count_ = 0;
   std::atomic<Lsn> min_read_point_;
+  // The last result of `data_.FindIntactTime`, and whether a stream waits for a later one.
+  std::atomic<TimePoint> intact_time_ = TimePoint::min();
+  std::atomic<bool> needs_intact_time_ = false;
   alignas(64) std::atomic<Lsn> sealed_lsn_;
   // The end of the last batch that has its commit quorums, of the last such that ends a transaction, and the former's
   // round.

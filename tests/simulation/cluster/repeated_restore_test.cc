@@ -18,6 +18,7 @@ namespace {
 constexpr SegmentId kSegmentCount = 3;
 constexpr int kRestoreCount = 4;
 constexpr uint64_t kSeedCount = 6;
+constexpr size_t kFillerBytes = 4000;
 
 // By node name.
 using ClusterSnapshot = std::map<std::string, SimulatedDisk::Snapshot>;
@@ -57,7 +58,8 @@ class RestoreScenario : public Scenario {
   }
 
   // The first transaction writes every segment, and each later one all but one. Returns false if writes stay refused.
-  bool CommitTransaction() {
+  // Each written segment also gets `filler_page_count` pages of random bytes.
+  bool CommitTransaction(PageIndex filler_page_count = 0) {
     Commit commit = history_.back();
     const uint32_t commit_id = ++commit_count_;
     const size_t skipped_segment = history_.size() == 1 ? kSegmentCount : random_.DrawIndex(kSegmentCount);
@@ -66,6 +68,11 @@ class RestoreScenario : public Scenario {
       if (segment == skipped_segment) continue;
       PageEngine::AddPage({segment, 1}, {reinterpret_cast<const char*>(&commit_id), sizeof commit_id}, transaction);
       commit.contents[segment] = commit_id;
+      for (PageIndex index = 0; index < filler_page_count; ++index) {
+        std::string filler(kFillerBytes, 0);
+        for (char& byte : filler) byte = static_cast<char>(random_.DrawIndex(256));
+        PageEngine::AddPage({segment, 2 + index}, filler, transaction);
+      }
     }
     absl::Status status;
     WaitUntil([&] { return !absl::IsUnavailable(status = writer_->Commit(transaction, 5s)); }, 10s);
@@ -105,6 +112,16 @@ class RestoreScenario : public Scenario {
       GetMachine(name).Restart();
     }
     RestartWriter();
+  }
+
+  // Restores the nodes that `snapshot` has, which all stop first. The writer and the other nodes keep running.
+  void RestoreUnderWriter(const ClusterSnapshot& snapshot) {
+    for (const auto& [name, disk_snapshot] : snapshot) GetMachine(name).CutPower();
+    for (const auto& [name, disk_snapshot] : snapshot) {
+      GetMachine(name).GetDisk().RestoreSnapshot(disk_snapshot);
+      GetMachine(name).Restart();
+      Sleep(random_.DrawChoice<Duration>({0ms, 0ms, 300ms}));
+    }
   }
 
   // Returns nothing if the volume opens, or if no prefix is intact.
@@ -312,6 +329,64 @@ TEST(RepeatedRestoreTest, AcceptedLossResetsTheLogCopies) {
       ASSERT_TRUE(scenario.WaitForPromotion());
       scenario.ExpectPrefix(Lsn::GetMax());
       EXPECT_TRUE(scenario.ResumeCommits());
+    });
+  }
+}
+
+// Returns a snapshot from the middle of a transaction of several batches, and commits more until the nodes store pages.
+ClusterSnapshot TakeSnapshotDuringLargeCommit(RestoreScenario& scenario) {
+  const auto page_count = static_cast<PageIndex>(2 * scenario.GetConfiguration().volume.max_batch_bytes / kFillerBytes);
+  const TimePoint start_time = GetTime();
+  EXPECT_TRUE(scenario.CommitTransaction(page_count + 1));
+  const Duration commit_duration = GetTime() - start_time;
+  Sleep(1s);
+  ClusterSnapshot snapshot;
+  Spawn([&] {
+    Sleep(commit_duration * static_cast<int>(scenario.GetRandom().DrawIndex(12)) / 10);
+    snapshot = scenario.TakeSnapshot();
+  });
+  EXPECT_TRUE(scenario.CommitTransaction(page_count + 1));
+  Sleep(1s);
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(scenario.CommitTransaction());
+  Sleep(5s);
+  return snapshot;
+}
+
+// The writer and the log nodes know read points that no restored copy has reached.
+void ExpectPrefixAfterRestore(RestoreScenario& scenario, bool keeps_writer, bool keeps_log_nodes) {
+  const Lsn saved_lsn = scenario.GetWriter().GetOldestSnapshot();
+  ClusterSnapshot snapshot = TakeSnapshotDuringLargeCommit(scenario);
+  if (keeps_log_nodes) {
+    for (const Machine* node : scenario.GetLogNodes()) snapshot.erase(node->name);
+  }
+  if (!keeps_writer) scenario.GetWriter().GetMachine().CutPower();
+  scenario.RestoreUnderWriter(snapshot);
+  Sleep(3s + 3 * scenario.GetConfiguration().storage.max_redo_age);
+  scenario.RestartWriter();
+  const std::optional<pb::DataLoss> loss = scenario.WaitForAcceptableLoss();
+  ASSERT_TRUE(loss.has_value());
+  const Lsn intact_lsn = Lsn::FromValue(loss.value_or(pb::DataLoss()).intact_lsn());
+  EXPECT_GT(intact_lsn, saved_lsn) << "the commit before the snapshot is missing";
+  scenario.GetOperator().AcceptDataLoss(loss.value_or(pb::DataLoss()));
+  ASSERT_TRUE(scenario.WaitForPromotion());
+  scenario.ExpectPrefix(intact_lsn);
+  EXPECT_TRUE(scenario.ResumeCommits());
+  scenario.ExpectPrefix(Lsn::GetMax());
+  EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.copy_diverged"), 0);
+}
+
+TEST(RepeatedRestoreTest, RestoreUnderRunningWriterKeepsThePrefix) {
+  for (uint64_t seed = 1; seed <= 2 * kSeedCount; ++seed) {
+    RunSeed(seed, [&](RestoreScenario& scenario) {
+      ExpectPrefixAfterRestore(scenario, /*keeps_writer=*/true, /*keeps_log_nodes=*/seed % 4 == 0);
+    });
+  }
+}
+
+TEST(RepeatedRestoreTest, RestoreBesideRunningLogNodesKeepsThePrefix) {
+  for (uint64_t seed = 2; seed <= kSeedCount; seed += 2) {
+    RunSeed(seed, [](RestoreScenario& scenario) {
+      ExpectPrefixAfterRestore(scenario, /*keeps_writer=*/false, /*keeps_log_nodes=*/true);
     });
   }
 }
