@@ -97,12 +97,15 @@ hexad_add_library(sql
     parser/query_shape.cc
     parser/syntax.cc
     row_codec.cc
+    session/key_announcement.cc
     session/portal.cc
     session/postgres_settings.cc
     session/session.cc
     session/session_registry.cc
     session/session_statement.cc
     session/settings.cc
+    session/startup_parameters.cc
+    session/statement_preparer.cc
     session/transaction_block.cc
     statements/copy.cc
     statements/copy_options.cc

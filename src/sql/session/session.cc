@@ -5,12 +5,13 @@
 #include <charconv>
 
 #include "absl/cleanup/cleanup.h"
-#include "runtime/probe.h"
 #include "sql/access/speculation.h"
 #include "sql/catalog/object_resolver.h"
-#include "sql/row_codec.h"
+#include "sql/session/key_announcement.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/session_statement.h"
+#include "sql/session/startup_parameters.h"
+#include "sql/session/statement_preparer.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/feature_check.h"
 #include "sql/statements/planner.h"
@@ -33,30 +34,6 @@ struct SharedState {
   CatalogCache catalog_cache;
   SessionRegistry sessions{environment.DrawRandom()};
 };
-
-engine::TreeLockMode GetTableLockMode(const Plan& plan) {
-  return plan.statement_class == StatementClass::kRead ? engine::TreeLockMode::kRead : engine::TreeLockMode::kShared;
-}
-
-bool IsCommit(const ParsedStatement& statement) {
-  const auto& root = statement.GetRoot();
-  return root.node_case == HEXAD_AST_KIND(TRANSACTION_STMT) &&
-         root.transaction_stmt->kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT;
-}
-
-// Splits the startup parameter "options" at spaces that no backslash precedes.
-std::vector<std::string> SplitCommandLine(std::string_view text) {
-  std::vector<std::string> words(1);
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == ' ') {
-      words.emplace_back();
-    } else {
-      words.back() += text[index] == '\\' && index + 1 < text.size() ? text[++index] : text[index];
-    }
-  }
-  std::erase_if(words, [](const std::string& word) { return word.empty() || word == "-c"; });
-  return words;
-}
 
 class SqlSession final : public Session {
  public:
@@ -90,16 +67,7 @@ class SqlSession final : public Session {
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
 
   void SetStartupParameter(std::string_view name, std::string_view value) override {
-    if (name != "options") return settings_.SetStartupValue(name, value);
-    for (std::string& word : SplitCommandLine(value)) {
-      if (word.starts_with("-c") || word.starts_with("--")) word.erase(0, 2);
-      const size_t separator = word.find('=');
-      if (separator == std::string::npos) {
-        throw Error(sql_state::kSyntaxError, R"(startup option "{}" is not of the form -c name=value)", word);
-      }
-      std::replace(word.begin(), word.begin() + separator, '-', '_');
-      settings_.SetStartupValue(word.substr(0, separator), word.substr(separator + 1));
-    }
+    ApplyStartupParameter(name, value, settings_);
   }
 
   void ReportParameters() override {
@@ -111,10 +79,10 @@ class SqlSession final : public Session {
 
   std::vector<std::shared_ptr<const ParsedStatement>> Parse(std::string_view text) override {
     std::vector<std::shared_ptr<const ParsedStatement>> statements;
-    RunPreparationStep([&] { statements = parser_.ParseQuery(text); });
+    preparer_.RunPreparationStep([&] { statements = parser_.ParseQuery(text); });
     if (statements.size() > 1) {
       block_.BeginImplicitBlock();
-      RejectUnsupportedCommandsAfterCommit(statements);
+      RejectUnsupportedCommandsAfterCommit(state_, statements, [this] { preparer_.ResetStatementLimits(); });
     }
     return statements;
   }
@@ -133,14 +101,15 @@ class SqlSession final : public Session {
       statement->memory_share.SetBytes(syntax_bytes);
     }
     if (statement->syntax != nullptr) {
-      RunPreparationStep([&] { PlanNewStatement(*statement); });
+      preparer_.RunPreparationStep([&] { preparer_.PlanNewStatement(*statement); });
       const Duration timeout = settings_.GetValues().statement_timeout;
-      if (timeout != Duration::zero() && preparation_duration_ >= timeout && IsDataStatement(*statement->syntax)) {
+      if (timeout != Duration::zero() && preparer_.GetPreparationDuration() >= timeout &&
+          IsDataStatement(*statement->syntax)) {
         engine::ThrowStatementTimeout();
       }
     }
     if (name.empty()) {
-      ChargeUnnamedStatement(*statement);
+      statement->ChargeIfUnnamed();
       trimmer_.RecordUnnamedStatement(statement);
     } else {
       statement->memory_share.SetBytes(name.size() + statement->GetMemoryBytes(), statement->IsTransactionExit());
@@ -166,7 +135,7 @@ class SqlSession final : public Session {
   }
 
   void CheckDescribable(const PreparedStatement& statement) const override {
-    if (block_.GetStatus() == TransactionStatus::kFailed && statement.ReturnsRows()) RejectInFailedBlock();
+    if (statement.ReturnsRows()) block_.CheckNotFailed();
   }
 
   std::unique_ptr<Portal> CreatePortal(std::string_view name) override {
@@ -175,15 +144,15 @@ class SqlSession final : public Session {
 
   void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) override {
     auto& session_statement = static_cast<SessionStatement&>(*statement);
-    CheckBlockAccepts(session_statement.plan.get());
+    block_.CheckAccepts(session_statement.plan.get());
     if (!session_statement.discarded_text.empty()) [[unlikely]] {
       session_statement.syntax = parser_.ParseQuery(session_statement.discarded_text).front();
       session_statement.discarded_text = std::string();
-      ChargeUnnamedStatement(session_statement);
+      session_statement.ChargeIfUnnamed();
     }
     // Decoding such a parameter reads the catalog, which needs a transaction.
     if (session_statement.has_catalog_parameters && !block_.HasEngineTransaction()) [[unlikely]] {
-      BeginCatalogRead();
+      preparer_.BeginCatalogRead();
     }
     static_cast<SessionPortal&>(portal).BindStatement(statement);
     // A session that is at its limit can still end its transaction.
@@ -201,12 +170,12 @@ class SqlSession final : public Session {
     // As in PostgreSQL, a write or a COPY takes its snapshot when it is executed.
     const ast::Node& root = statement.syntax->GetRoot();
     if (root.node_case != HEXAD_AST_KIND(SELECT_STMT)) {
-      BeginPlanning(*statement.syntax);
+      preparer_.BeginPlanning(*statement.syntax);
       return;
     }
     block_.EnsureStarted();
-    ResetStatementLimits();
-    BeginDataStatement(statement);
+    preparer_.ResetStatementLimits();
+    preparer_.BeginDataStatement(statement);
     portal.Open(statement.plan, /*has_source=*/root.select_stmt->n_from_clause > 0);
   }
 
@@ -217,13 +186,13 @@ class SqlSession final : public Session {
     const std::shared_ptr<SessionStatement> owned_statement = portal.GetStatement();
     SessionStatement& statement = *owned_statement;
     if (statement.plan == nullptr) return {};
-    CheckBlockAccepts(statement.plan.get());
+    block_.CheckAccepts(statement.plan.get());
     if (portal.GetState() == SessionPortal::State::kFailed) RejectFailedPortal();
 
     block_.EnsureStarted();
-    ResetStatementLimits();
+    preparer_.ResetStatementLimits();
     const absl::Cleanup end_execution = [&] {
-      preparation_duration_ = {};
+      preparer_.ResetPreparationDuration();
       trimmer_.RecordExecution(owned_statement, context_.expression_bytes);
     };
     PublishActivity(statement.syntax.get());
@@ -240,16 +209,7 @@ class SqlSession final : public Session {
   bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
     const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
     if (plan == nullptr || plan->table == nullptr) return true;
-    context_.parameters = parameters;
-    context_.is_speculating = true;
-    const absl::Cleanup end_speculation = [this] { context_.is_speculating = false; };
-    size_t key_count = PrefetchKey(*plan, plan->table->primary_key) ? 1 : 0;
-    for (const Index& index : plan->table->indexes) {
-      if (index.is_unique && PrefetchKey(*plan, index)) ++key_count;
-    }
-    // The announced keys lead to the newest pages, which an earlier statement's snapshot may not be able to use.
-    const bool has_snapshot = block_.HasEngineTransaction() && context_.isolation == engine::Isolation::kRepeatableRead;
-    return key_count > 0 && key_count == plan->independent_key_count && !has_snapshot;
+    return AnnounceKeys(*plan, parameters, block_.HasEngineTransaction(), context_, prefetch_key_);
   }
 
   void RequestReads(const PreparedStatement& statement, std::span<const Value> parameters) override {
@@ -285,14 +245,14 @@ class SqlSession final : public Session {
   void UndoDeferredStatements() override { transaction_->UndoDeferredStatements(); }
 
   void CommitImplicitTransaction() override {
-    preparation_duration_ = {};
+    preparer_.ResetPreparationDuration();
     block_.CommitImplicit();
     TrimUnnamedStatementIfIdle();
     PublishActivity(nullptr);
   }
 
   void AbortStatement() override {
-    preparation_duration_ = {};
+    preparer_.ResetPreparationDuration();
     block_.AbortStatement();
     TrimUnnamedStatementIfIdle();
     ClearCancellation();
@@ -329,56 +289,8 @@ class SqlSession final : public Session {
     return plan != nullptr && plan->can_defer_locks;
   }
 
-  // Does nothing if `statement` is named. Throws 53200.
-  static void ChargeUnnamedStatement(SessionStatement& statement) {
-    if (statement.memory_share.GetBytes() == 0) statement.unnamed_share.SetBytes(statement.GetMemoryBytes());
-  }
-
   void TrimUnnamedStatementIfIdle() {
     if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
-  }
-
-  bool PrefetchKey(const Plan& plan, const Index& index) {
-    prefetch_key_.clear();
-    for (size_t position = 0; position < index.columns.size(); ++position) {
-      const Expression* expression = plan.FindKeyExpression(index, position);
-      // A function may have an effect, or suspend.
-      if (expression == nullptr || ContainsKind(*expression, ExpressionKind::kFunction)) return false;
-      AppendKeyColumn(expression->type.id, EvaluateExpression(*expression, {}, context_), prefetch_key_);
-    }
-    if (prefetch_key_.empty()) return false;
-    return plan.statement_class == StatementClass::kRead || plan.is_lock_wait_forbidden
-               ? transaction_->Prefetch(index.tree, prefetch_key_)
-               : transaction_->PrefetchForUpdate(index.tree, prefetch_key_);
-  }
-
-  // PostgreSQL would run the whole query, so a feature that is missing here must not leave half of it committed.
-  void RejectUnsupportedCommandsAfterCommit(std::span<const std::shared_ptr<const ParsedStatement>> statements) {
-    const auto is_commit = [](const auto& statement) { return IsCommit(*statement); };
-    if (std::ranges::none_of(statements.first(statements.size() - 1), is_commit)) return;
-    // A transaction of its own leaves the modes of the client's transaction open.
-    const bool is_in_transaction = block_.HasEngineTransaction();
-    if (!is_in_transaction) transaction_->Begin();
-    const absl::Cleanup end_transaction = [this, is_in_transaction] {
-      if (!is_in_transaction) transaction_->Rollback();
-    };
-    const engine::Isolation isolation = is_in_transaction ? context_.isolation : engine::Isolation::kReadCommitted;
-
-    FeatureChecker checker(state_);
-    bool is_after_commit = false;
-    for (const std::shared_ptr<const ParsedStatement>& statement : statements) {
-      ResetStatementLimits();
-      transaction_->BeginStatement(isolation, context_.deadline, {});
-      try {
-        transaction_->CheckForInterrupt();
-        is_after_commit ? checker.CheckStatement(*statement) : checker.RecordSchemaChanges(*statement);
-      } catch (const Error& error) {
-        // Other errors are left to the execution, which reports them after the earlier statements' results.
-        const std::string_view code = error.sql_state;
-        if (code == sql_state::kQueryCanceled || (is_after_commit && code == sql_state::kFeatureNotSupported)) throw;
-      }
-      is_after_commit |= IsCommit(*statement);
-    }
   }
 
   void CheckNewStatementName(std::string_view name) const {
@@ -391,250 +303,15 @@ class SqlSession final : public Session {
     }
   }
 
-  [[noreturn]] static void RejectInFailedBlock() {
-    throw Error(sql_state::kInFailedSqlTransaction,
-                "current transaction is aborted, commands ignored until end of transaction block");
-  }
-
   [[noreturn]] void RejectFailedPortal() const {
-    if (block_.GetStatus() == TransactionStatus::kFailed) RejectInFailedBlock();
+    block_.CheckNotFailed();
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run, because it has failed");
-  }
-
-  void CheckBlockAccepts(const Plan* plan) const {
-    if (block_.GetStatus() != TransactionStatus::kFailed) return;
-    if (plan != nullptr && plan->statement_class != StatementClass::kTransactionExit) RejectInFailedBlock();
-  }
-
-  void PlanNewStatement(SessionStatement& statement) {
-    if (block_.GetStatus() == TransactionStatus::kFailed &&
-        statement.syntax->GetRoot().node_case != HEXAD_AST_KIND(TRANSACTION_STMT)) {
-      RejectInFailedBlock();
-    }
-    std::shared_ptr<const Catalog> catalog;
-    if (IsDataStatement(*statement.syntax)) {
-      catalog = BeginPlanning(*statement.syntax);
-      // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
-      if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) transaction_->CheckWriteAvailability();
-    }
-    statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
-    CheckBlockAccepts(statement.plan.get());
-    statement.time_zone = context_.GetTimeZone();
-    statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
-    statement.returns_rows = statement.plan->returns_rows;
-    statement.result_columns = statement.plan->result_columns;
-    statement.catalog_lsn = transaction_->GetObservedCatalogLsn();
-  }
-
-  void BeginCatalogRead() {
-    block_.EnsureStarted();
-    ResetStatementLimits();
-    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-  }
-
-  // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
-  std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax) {
-    BeginCatalogRead();
-    const QualifiedName table_name = FindTableName(syntax);
-    // Its execution fails with 25006, which must not wait for a lock.
-    if (table_name.name.empty() || (IsRowWrite(syntax) && settings_.GetTransactionModes().is_read_only)) return nullptr;
-    return LockNamedTable(syntax, table_name);
-  }
-
-  // Returns a catalog in which the table is locked or absent. During a wait it may be dropped or replaced.
-  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name) {
-    // NOWAIT waits for a schema change, as in PostgreSQL, but not for an index build, which blocks only row locks.
-    const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
-    return LockNamedTable(syntax, table_name, is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead);
-  }
-
-  std::shared_ptr<const Catalog> LockNamedTable(const ParsedStatement& syntax, QualifiedName table_name,
-                                                engine::TreeLockMode mode) {
-    for (std::optional<engine::TreeId> locked_tree;;) {
-      const std::shared_ptr<const Catalog>& catalog = catalog_.ResolveRelation(table_name);
-      const Table* const table = catalog->FindTable(catalog->key);
-      if (table == nullptr || table->primary_key.tree == locked_tree) return catalog;
-      locked_tree = table->primary_key.tree;
-      if (!transaction_->TryLockTree(*locked_tree, mode)) WaitForTableLock(syntax, *locked_tree, mode);
-    }
-  }
-
-  void WaitForTableLock(const ParsedStatement& syntax, engine::TreeId tree, engine::TreeLockMode mode) {
-    if (IsRowWrite(syntax)) transaction_->CheckWriteAvailability();
-    PublishActivity(&syntax);
-    const TimePoint start_time = context_.environment.GetClock().GetTime();
-    transaction_->LockTree(tree, mode);
-    preparation_duration_ += context_.environment.GetClock().GetTime() - start_time;
-  }
-
-  bool IsCatalogDurable() {
-    // A deposed writer cannot confirm what it has read.
-    if (context_.engine.GetRole() == engine::Role::kDeposed) return false;
-    return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(transaction_->GetCatalogVersion())});
-  }
-
-  void PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
-    RecordProbe("sql.replan");
-    std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
-    const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
-      return left.name == right.name && left.type == right.type;
-    };
-    if (!std::ranges::equal(plan->result_columns, statement.result_columns, is_same)) {
-      Error error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
-      error.routine_name = "RevalidateCachedQuery";
-      throw std::move(error);
-    }
-    if (const size_t byte_count = statement.memory_share.GetBytes(); byte_count > 0) {
-      portals_.ChargeReplacedPlan(statement, retained_memory_);
-      statement.memory_share.SetBytes(byte_count - statement.charged_plan_bytes + plan->memory_bytes);
-      statement.charged_plan_bytes = plan->memory_bytes;
-    }
-    statement.plan = std::move(plan);
-    statement.time_zone = context_.GetTimeZone();
-  }
-
-  // The statement's literals keep their values, although the session's time zone may have changed.
-  void RebuildDiscardedPlan(SessionStatement& statement) {
-    std::shared_ptr<const Catalog> catalog = BeginPlanning(*statement.syntax);
-    const Settings::State state = settings_.GetState();
-    auto values = std::make_shared<SettingValues>(*state.current);
-    values->time_zone = statement.time_zone;
-    settings_.RestoreState({std::move(values), state.after_commit});
-    const absl::Cleanup restore_settings = [&] { settings_.RestoreState(state); };
-    PlanStatementAgain(statement, catalog);
-  }
-
-  void RunPreparationStep(absl::FunctionRef<void()> step) {
-    if (settings_.GetValues().statement_timeout == Duration::zero()) return step();
-    const TimePoint start_time = context_.environment.GetClock().GetTime() - preparation_duration_;
-    step();
-    preparation_duration_ = context_.environment.GetClock().GetTime() - start_time;
-  }
-
-  void ResetStatementLimits() {
-    context_.expression_bytes = context_.freed_expression_bytes = 0;
-    const Duration timeout = settings_.GetValues().statement_timeout;
-    context_.deadline = timeout == Duration::zero()
-                            ? kNoDeadline
-                            : context_.environment.GetClock().GetTime() + timeout - preparation_duration_;
-  }
-
-  [[nodiscard]] Duration GetLockTimeout(const Plan& plan) const {
-    return plan.is_lock_wait_forbidden ? engine::kNoWaitLockTimeout : settings_.GetValues().lock_timeout;
-  }
-
-  void BeginEngineStatement(const Plan& plan) {
-    block_.BeginEngineStatement(plan.statement_class, plan.tag, GetLockTimeout(plan));
-  }
-
-  // Returns false if the lock may need a wait, or if the plan is outdated. The catalog is checked after the lock is
-  // taken, because until then the table can change.
-  bool TryLockPlannedTable(const Plan& plan) {
-    return transaction_->TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
-           plan.catalog->IsEquivalentTo(*catalog_.GetPart(plan.table->key)) && !plan.is_temporary &&
-           catalog_.IsCurrent(plan.catalog_stamp);
-  }
-
-  // Locks the statement's table, and brings its plan up to date.
-  void BeginDataStatement(SessionStatement& statement) {
-    if (statement.plan->is_discarded) [[unlikely]] {
-      RebuildDiscardedPlan(statement);
-    }
-    ChargeUnnamedStatement(statement);
-    BeginEngineStatement(*statement.plan);
-    context_.has_restored_view = false;
-    if (statement.plan->table == nullptr) {
-      LockUsedTablesAndUpdatePlan(statement);
-      if (statement.plan->table == nullptr) return;
-    }
-    if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
-      LockTableAndUpdatePlan(statement);
-      if (statement.plan->table == nullptr) return;
-    }
-    if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
-    // Not at Parse, whose reply would then wait for a commit that may never become durable.
-    if (statement.plan->statement_class != StatementClass::kRead) {
-      transaction_->ObserveExclusiveHolders(statement.plan->table->primary_key.tree);
-    }
-    transaction_->HideLaterWrites();
-  }
-
-  // For a plan without Plan::table.
-  void LockUsedTablesAndUpdatePlan(SessionStatement& statement) {
-    const auto is_current = [this](const TableUse& use) {
-      return use.catalog->IsEquivalentTo(*catalog_.GetPart(use.table->key));
-    };
-    for (bool is_new_plan = false;; is_new_plan = true) {
-      const Plan& plan = *statement.plan;
-      if (plan.table != nullptr) return;
-      for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
-      if (std::ranges::all_of(plan.table_uses, is_current) &&
-          (is_new_plan || (catalog_.IsCurrent(plan.catalog_stamp) && !plan.is_temporary)))
-        break;
-      transaction_->CheckForInterruptAfterWait();
-      PlanStatementAgain(statement, nullptr);
-    }
-    if (statement.plan->table_uses.empty()) return;
-    if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
-    for (const TableUse& use : statement.plan->table_uses) {
-      if (use.locks_rows) transaction_->ObserveExclusiveHolders(use.table->primary_key.tree);
-    }
-    transaction_->HideLaterWrites();
-  }
-
-  // NOWAIT waits for a schema change, as in LockNamedTable.
-  void LockUsedTable(const SessionStatement& statement, const TableUse& use) {
-    using enum engine::TreeLockMode;
-    const engine::TreeId tree = use.table->primary_key.tree;
-    if (transaction_->TryLockTree(tree, use.locks_rows ? kShared : kRead)) return;
-    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    WaitForTableLock(*statement.syntax, tree,
-                     use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
-    BeginEngineStatement(*statement.plan);
-    if (use.locks_rows) transaction_->LockTree(tree, kShared);
-  }
-
-  void LockTableAndUpdatePlan(SessionStatement& statement) {
-    block_.BeginEngineStatement(StatementClass::kRead, {}, settings_.GetValues().lock_timeout);
-    const QualifiedName table_name = FindTableName(*statement.syntax);
-    LockNamedTable(*statement.syntax, table_name);
-    BeginEngineStatement(*statement.plan);
-    // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
-    while (true) {
-      const std::shared_ptr<const Catalog> catalog = catalog_.ResolveRelation(table_name);
-      if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary ||
-          !catalog_.IsCurrent(statement.plan->catalog_stamp)) {
-        PlanStatementAgain(statement, catalog);
-      }
-      if (statement.plan->table == nullptr) return;
-      transaction_->LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
-      if (statement.plan->catalog->IsEquivalentTo(*catalog_.ResolveRelation(table_name))) return;
-      transaction_->CheckForInterruptAfterWait();
-    }
-  }
-
-  // A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
-  void AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
-    size_t index_count = SIZE_MAX;
-    bool has_newer_index = false;
-    const auto add_table = [&](const Table& table) {
-      const size_t usable_count = catalog_.CountIndexesInSnapshot(table);
-      has_newer_index |= usable_count < table.indexes.size();
-      index_count = std::min(index_count, usable_count);
-    };
-    if (statement.plan->table != nullptr) add_table(*statement.plan->table);
-    for (const TableUse& use : statement.plan->table_uses) add_table(*use.table);
-    if (!has_newer_index) return;
-    context_.max_usable_index_count = index_count;
-    const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
-    PlanStatementAgain(statement, std::shared_ptr(statement.plan->catalog));
-    statement.plan->is_temporary = true;
   }
 
   ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
     const StatementClass statement_class = statement.plan->statement_class;
     if (statement_class != StatementClass::kSession && statement_class != StatementClass::kTransactionExit) {
-      BeginDataStatement(statement);
+      preparer_.BeginDataStatement(statement);
       context_.has_loaded_first_pages = pipeline_ != nullptr && statement.plan->table != nullptr &&
                                         context_.speculative_reader.ExpectsCacheMisses() &&
                                         pipeline_->LoadPages([&] { RequestReads(statement, portal.GetParameters()); });
@@ -665,10 +342,10 @@ class SqlSession final : public Session {
     if (context_.has_restored_view) {
       // As in PostgreSQL, a portal that has started continues after SET TRANSACTION READ ONLY.
       if (plan.statement_class != StatementClass::kRead) transaction_->CheckWriteAvailability();
-      transaction_->BeginStatement(context_.isolation, context_.deadline, GetLockTimeout(plan));
+      transaction_->BeginStatement(context_.isolation, context_.deadline, preparer_.GetLockTimeout(plan));
       transaction_->RestoreReadView(*portal.GetView());
     } else if (portal.GetState() == SessionPortal::State::kOpened) {
-      BeginEngineStatement(plan);
+      preparer_.BeginEngineStatement(plan);
     } else if (plan.statement_class != StatementClass::kSession) {
       transaction_->ResumeStatement(context_.deadline);
     }
@@ -726,11 +403,11 @@ class SqlSession final : public Session {
                             named_statements_,
                             cursors_,
                             [this](const ParsedStatement& syntax, QualifiedName name) {
-                              return LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
+                              return preparer_.LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
                             }};
+  StatementPreparer preparer_{state_, retained_memory_,
+                              [this](const ParsedStatement& syntax) { PublishActivity(&syntax); }};
   Pipeline* pipeline_ = nullptr;
-  // Spent on parsing, planning and table locks since the last Execute or Sync. It counts towards the timeout.
-  Duration preparation_duration_{};
   std::string prefetch_key_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};

@@ -27,6 +27,10 @@ struct SessionStatement final : PreparedStatement {
   [[nodiscard]] bool IsTransactionExit() const {
     return plan != nullptr && plan->statement_class == StatementClass::kTransactionExit;
   }
+  // Throws 53200.
+  void ChargeIfUnnamed() {
+    if (memory_share.GetBytes() == 0) unnamed_share.SetBytes(GetMemoryBytes());
+  }
 
   // Both are null for the empty query.
   std::shared_ptr<const ParsedStatement> syntax;

@@ -24,6 +24,12 @@ TransactionStatus TransactionBlock::GetStatus() const {
   return state_ == State::kFailed ? TransactionStatus::kFailed : TransactionStatus::kIdle;
 }
 
+void TransactionBlock::CheckNotFailed() const {
+  if (state_ != State::kFailed) return;
+  throw Error(sql_state::kInFailedSqlTransaction,
+              "current transaction is aborted, commands ignored until end of transaction block");
+}
+
 void TransactionBlock::StartTransaction() {
   Settings& settings = context_.settings;
   state_ = State::kImplicit;

@@ -18,6 +18,12 @@ class TransactionBlock {
 
   [[nodiscard]] TransactionStatus GetStatus() const;
   [[nodiscard]] bool HasEngineTransaction() const { return has_engine_transaction_; }
+  // Both throw 25P02 in a failed block, the second unless `plan` is null or can end the failure.
+  void CheckNotFailed() const;
+  void CheckAccepts(const Plan* plan) const {
+    if (state_ == State::kFailed && plan != nullptr && plan->statement_class != StatementClass::kTransactionExit)
+      CheckNotFailed();
+  }
 
   // Starts an implicit transaction, unless a transaction is open.
   void EnsureStarted() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "sql/ddl/statements.h"
 
 namespace hexad::sql {
@@ -114,6 +115,37 @@ void FeatureChecker::AddChange(Catalog catalog) {
 void FeatureChecker::UndoChanges(size_t retained_count) {
   for (; uncommitted_changes_.size() > retained_count; uncommitted_changes_.pop_back()) {
     versions_[uncommitted_changes_.back()].pop_back();
+  }
+}
+
+void RejectUnsupportedCommandsAfterCommit(const SessionState& session,
+                                          std::span<const std::shared_ptr<const ParsedStatement>> statements,
+                                          absl::FunctionRef<void()> reset_statement_limits) {
+  ExecutionContext& context = session.context;
+  const auto is_commit = [](const auto& statement) { return IsCommit(*statement); };
+  if (std::ranges::none_of(statements.first(statements.size() - 1), is_commit)) return;
+  // A transaction of its own leaves the modes of the client's transaction open.
+  const bool is_in_transaction = session.block.HasEngineTransaction();
+  if (!is_in_transaction) context.transaction.Begin();
+  const absl::Cleanup end_transaction = [&context, is_in_transaction] {
+    if (!is_in_transaction) context.transaction.Rollback();
+  };
+  const engine::Isolation isolation = is_in_transaction ? context.isolation : engine::Isolation::kReadCommitted;
+
+  FeatureChecker checker(session);
+  bool is_after_commit = false;
+  for (const std::shared_ptr<const ParsedStatement>& statement : statements) {
+    reset_statement_limits();
+    context.transaction.BeginStatement(isolation, context.deadline, {});
+    try {
+      context.transaction.CheckForInterrupt();
+      is_after_commit ? checker.CheckStatement(*statement) : checker.RecordSchemaChanges(*statement);
+    } catch (const Error& error) {
+      // Other errors are left to the execution, which reports them after the earlier statements' results.
+      const std::string_view code = error.sql_state;
+      if (code == sql_state::kQueryCanceled || (is_after_commit && code == sql_state::kFeatureNotSupported)) throw;
+    }
+    is_after_commit |= IsCommit(*statement);
   }
 }
 

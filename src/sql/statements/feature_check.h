@@ -45,4 +45,10 @@ class FeatureChecker {
   std::vector<Savepoint> savepoints_;
 };
 
+// PostgreSQL would run the whole query, so a feature that is missing here must not leave half of it committed.
+// `reset_statement_limits` precedes the check of each statement.
+void RejectUnsupportedCommandsAfterCommit(const SessionState& session,
+                                          std::span<const std::shared_ptr<const ParsedStatement>> statements,
+                                          absl::FunctionRef<void()> reset_statement_limits);
+
 }  // namespace hexad::sql

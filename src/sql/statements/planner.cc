@@ -165,6 +165,12 @@ bool IsRowWrite(const ParsedStatement& statement) {
   }
 }
 
+bool IsCommit(const ParsedStatement& statement) {
+  const auto& root = statement.GetRoot();
+  return root.node_case == HEXAD_AST_KIND(TRANSACTION_STMT) &&
+         root.transaction_stmt->kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT;
+}
+
 bool IsLockWaitForbidden(const ParsedStatement& statement) {
   const ast::Node& node = GetQueryNode(statement);
   return node.node_case == HEXAD_AST_KIND(SELECT_STMT) && node.select_stmt->n_locking_clause > 0 &&

@@ -31,6 +31,7 @@ struct SessionState {
 bool IsDataStatement(const ParsedStatement& statement);
 // True for the data statements that write or lock rows.
 bool IsRowWrite(const ParsedStatement& statement);
+bool IsCommit(const ParsedStatement& statement);
 // True for FOR UPDATE NOWAIT.
 bool IsLockWaitForbidden(const ParsedStatement& statement);
 // The name of the table of a data statement. Empty if it has none, or if planning would refuse its name or its FROM.

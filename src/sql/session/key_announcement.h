@@ -1,0 +1,15 @@
+// Tells the engine which keys a statement that has not run yet will read or lock.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "sql/statements/plan.h"
+
+namespace hexad::sql {
+
+// Session::Prefetch, for a plan with a table. `key` is a reusable buffer.
+bool AnnounceKeys(const Plan& plan, std::span<const Value> parameters, bool is_in_transaction,
+                  ExecutionContext& context, std::string& key);
+
+}  // namespace hexad::sql

@@ -1,0 +1,239 @@
+#include "sql/session/statement_preparer.h"
+
+#include <algorithm>
+
+#include "absl/cleanup/cleanup.h"
+#include "runtime/probe.h"
+
+namespace hexad::sql {
+namespace {
+
+engine::TreeLockMode GetTableLockMode(const Plan& plan) {
+  return plan.statement_class == StatementClass::kRead ? engine::TreeLockMode::kRead : engine::TreeLockMode::kShared;
+}
+
+}  // namespace
+
+void StatementPreparer::PlanNewStatement(SessionStatement& statement) {
+  if (statement.syntax->GetRoot().node_case != HEXAD_AST_KIND(TRANSACTION_STMT)) block_.CheckNotFailed();
+  std::shared_ptr<const Catalog> catalog;
+  if (IsDataStatement(*statement.syntax)) {
+    catalog = BeginPlanning(*statement.syntax);
+    // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
+    if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) context_.transaction.CheckWriteAvailability();
+  }
+  statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
+  block_.CheckAccepts(statement.plan.get());
+  statement.time_zone = context_.GetTimeZone();
+  statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
+  statement.returns_rows = statement.plan->returns_rows;
+  statement.result_columns = statement.plan->result_columns;
+  statement.catalog_lsn = context_.transaction.GetObservedCatalogLsn();
+}
+
+void StatementPreparer::BeginCatalogRead() {
+  block_.EnsureStarted();
+  ResetStatementLimits();
+  block_.BeginEngineStatement(StatementClass::kRead, {}, context_.settings.GetValues().lock_timeout);
+}
+
+std::shared_ptr<const Catalog> StatementPreparer::BeginPlanning(const ParsedStatement& syntax) {
+  BeginCatalogRead();
+  const QualifiedName table_name = FindTableName(syntax);
+  // Its execution fails with 25006, which must not wait for a lock.
+  if (table_name.name.empty() || (IsRowWrite(syntax) && context_.settings.GetTransactionModes().is_read_only))
+    return nullptr;
+  return LockNamedTable(syntax, table_name);
+}
+
+std::shared_ptr<const Catalog> StatementPreparer::LockNamedTable(const ParsedStatement& syntax,
+                                                                 QualifiedName table_name) {
+  // NOWAIT waits for a schema change, as in PostgreSQL, but not for an index build, which blocks only row locks.
+  const bool is_write = IsRowWrite(syntax) && !IsLockWaitForbidden(syntax);
+  return LockNamedTable(syntax, table_name, is_write ? engine::TreeLockMode::kShared : engine::TreeLockMode::kRead);
+}
+
+std::shared_ptr<const Catalog> StatementPreparer::LockNamedTable(const ParsedStatement& syntax,
+                                                                 QualifiedName table_name, engine::TreeLockMode mode) {
+  for (std::optional<engine::TreeId> locked_tree;;) {
+    const std::shared_ptr<const Catalog>& catalog = context_.catalog.ResolveRelation(table_name);
+    const Table* const table = catalog->FindTable(catalog->key);
+    if (table == nullptr || table->primary_key.tree == locked_tree) return catalog;
+    locked_tree = table->primary_key.tree;
+    if (!context_.transaction.TryLockTree(*locked_tree, mode)) WaitForTableLock(syntax, *locked_tree, mode);
+  }
+}
+
+void StatementPreparer::WaitForTableLock(const ParsedStatement& syntax, engine::TreeId tree,
+                                         engine::TreeLockMode mode) {
+  if (IsRowWrite(syntax)) context_.transaction.CheckWriteAvailability();
+  report_wait_(syntax);
+  const TimePoint start_time = context_.environment.GetClock().GetTime();
+  context_.transaction.LockTree(tree, mode);
+  preparation_duration_ += context_.environment.GetClock().GetTime() - start_time;
+}
+
+bool StatementPreparer::IsCatalogDurable() {
+  // A deposed writer cannot confirm what it has read.
+  if (context_.engine.GetRole() == engine::Role::kDeposed) return false;
+  return context_.engine.IsSatisfied({.lsn = Lsn::FromValue(context_.transaction.GetCatalogVersion())});
+}
+
+void StatementPreparer::PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
+  RecordProbe("sql.replan");
+  std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
+  const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
+    return left.name == right.name && left.type == right.type;
+  };
+  if (!std::ranges::equal(plan->result_columns, statement.result_columns, is_same)) {
+    Error error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
+    error.routine_name = "RevalidateCachedQuery";
+    throw std::move(error);
+  }
+  if (const size_t byte_count = statement.memory_share.GetBytes(); byte_count > 0) {
+    state_.portals.ChargeReplacedPlan(statement, retained_memory_);
+    statement.memory_share.SetBytes(byte_count - statement.charged_plan_bytes + plan->memory_bytes);
+    statement.charged_plan_bytes = plan->memory_bytes;
+  }
+  statement.plan = std::move(plan);
+  statement.time_zone = context_.GetTimeZone();
+}
+
+// The statement's literals keep their values, although the session's time zone may have changed.
+void StatementPreparer::RebuildDiscardedPlan(SessionStatement& statement) {
+  std::shared_ptr<const Catalog> catalog = BeginPlanning(*statement.syntax);
+  const Settings::State state = context_.settings.GetState();
+  auto values = std::make_shared<SettingValues>(*state.current);
+  values->time_zone = statement.time_zone;
+  context_.settings.RestoreState({std::move(values), state.after_commit});
+  const absl::Cleanup restore_settings = [&] { context_.settings.RestoreState(state); };
+  PlanStatementAgain(statement, catalog);
+}
+
+void StatementPreparer::RunPreparationStep(absl::FunctionRef<void()> step) {
+  if (context_.settings.GetValues().statement_timeout == Duration::zero()) return step();
+  const TimePoint start_time = context_.environment.GetClock().GetTime() - preparation_duration_;
+  step();
+  preparation_duration_ = context_.environment.GetClock().GetTime() - start_time;
+}
+
+void StatementPreparer::ResetStatementLimits() {
+  context_.expression_bytes = context_.freed_expression_bytes = 0;
+  const Duration timeout = context_.settings.GetValues().statement_timeout;
+  context_.deadline = timeout == Duration::zero()
+                          ? kNoDeadline
+                          : context_.environment.GetClock().GetTime() + timeout - preparation_duration_;
+}
+
+Duration StatementPreparer::GetLockTimeout(const Plan& plan) const {
+  return plan.is_lock_wait_forbidden ? engine::kNoWaitLockTimeout : context_.settings.GetValues().lock_timeout;
+}
+
+void StatementPreparer::BeginEngineStatement(const Plan& plan) {
+  block_.BeginEngineStatement(plan.statement_class, plan.tag, GetLockTimeout(plan));
+}
+
+// Returns false if the lock may need a wait, or if the plan is outdated. The catalog is checked after the lock is
+// taken, because until then the table can change.
+bool StatementPreparer::TryLockPlannedTable(const Plan& plan) {
+  return context_.transaction.TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
+         plan.catalog->IsEquivalentTo(*context_.catalog.GetPart(plan.table->key)) && !plan.is_temporary &&
+         context_.catalog.IsCurrent(plan.catalog_stamp);
+}
+
+void StatementPreparer::BeginDataStatement(SessionStatement& statement) {
+  if (statement.plan->is_discarded) [[unlikely]] {
+    RebuildDiscardedPlan(statement);
+  }
+  statement.ChargeIfUnnamed();
+  BeginEngineStatement(*statement.plan);
+  context_.has_restored_view = false;
+  if (statement.plan->table == nullptr) {
+    LockUsedTablesAndUpdatePlan(statement);
+    if (statement.plan->table == nullptr) return;
+  }
+  if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
+    LockTableAndUpdatePlan(statement);
+    if (statement.plan->table == nullptr) return;
+  }
+  if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+  // Not at Parse, whose reply would then wait for a commit that may never become durable.
+  if (statement.plan->statement_class != StatementClass::kRead) {
+    context_.transaction.ObserveExclusiveHolders(statement.plan->table->primary_key.tree);
+  }
+  context_.transaction.HideLaterWrites();
+}
+
+// For a plan without Plan::table.
+void StatementPreparer::LockUsedTablesAndUpdatePlan(SessionStatement& statement) {
+  const auto is_current = [this](const TableUse& use) {
+    return use.catalog->IsEquivalentTo(*context_.catalog.GetPart(use.table->key));
+  };
+  for (bool is_new_plan = false;; is_new_plan = true) {
+    const Plan& plan = *statement.plan;
+    if (plan.table != nullptr) return;
+    for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
+    if (std::ranges::all_of(plan.table_uses, is_current) &&
+        (is_new_plan || (context_.catalog.IsCurrent(plan.catalog_stamp) && !plan.is_temporary)))
+      break;
+    context_.transaction.CheckForInterruptAfterWait();
+    PlanStatementAgain(statement, nullptr);
+  }
+  if (statement.plan->table_uses.empty()) return;
+  if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+  for (const TableUse& use : statement.plan->table_uses) {
+    if (use.locks_rows) context_.transaction.ObserveExclusiveHolders(use.table->primary_key.tree);
+  }
+  context_.transaction.HideLaterWrites();
+}
+
+// NOWAIT waits for a schema change, as in LockNamedTable.
+void StatementPreparer::LockUsedTable(const SessionStatement& statement, const TableUse& use) {
+  using enum engine::TreeLockMode;
+  const engine::TreeId tree = use.table->primary_key.tree;
+  if (context_.transaction.TryLockTree(tree, use.locks_rows ? kShared : kRead)) return;
+  block_.BeginEngineStatement(StatementClass::kRead, {}, context_.settings.GetValues().lock_timeout);
+  WaitForTableLock(*statement.syntax, tree,
+                   use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
+  BeginEngineStatement(*statement.plan);
+  if (use.locks_rows) context_.transaction.LockTree(tree, kShared);
+}
+
+void StatementPreparer::LockTableAndUpdatePlan(SessionStatement& statement) {
+  block_.BeginEngineStatement(StatementClass::kRead, {}, context_.settings.GetValues().lock_timeout);
+  const QualifiedName table_name = FindTableName(*statement.syntax);
+  LockNamedTable(*statement.syntax, table_name);
+  BeginEngineStatement(*statement.plan);
+  // Each pass but the last finds a change that preceded the strongest lock, such as an index build before NOWAIT's.
+  while (true) {
+    const std::shared_ptr<const Catalog> catalog = context_.catalog.ResolveRelation(table_name);
+    if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary ||
+        !context_.catalog.IsCurrent(statement.plan->catalog_stamp)) {
+      PlanStatementAgain(statement, catalog);
+    }
+    if (statement.plan->table == nullptr) return;
+    context_.transaction.LockTree(statement.plan->table->primary_key.tree, GetTableLockMode(*statement.plan));
+    if (statement.plan->catalog->IsEquivalentTo(*context_.catalog.ResolveRelation(table_name))) return;
+    context_.transaction.CheckForInterruptAfterWait();
+  }
+}
+
+// A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
+void StatementPreparer::AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
+  size_t index_count = SIZE_MAX;
+  bool has_newer_index = false;
+  const auto add_table = [&](const Table& table) {
+    const size_t usable_count = context_.catalog.CountIndexesInSnapshot(table);
+    has_newer_index |= usable_count < table.indexes.size();
+    index_count = std::min(index_count, usable_count);
+  };
+  if (statement.plan->table != nullptr) add_table(*statement.plan->table);
+  for (const TableUse& use : statement.plan->table_uses) add_table(*use.table);
+  if (!has_newer_index) return;
+  context_.max_usable_index_count = index_count;
+  const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
+  PlanStatementAgain(statement, std::shared_ptr(statement.plan->catalog));
+  statement.plan->is_temporary = true;
+}
+
+}  // namespace hexad::sql
