@@ -17,8 +17,8 @@ from types import FrameType
 
 from harness import BINARY, REPOSITORY
 
-from . import (application_scenarios, fault_scenarios, peer_scenarios, proxy_scenarios, scale_scenarios, sql_scenarios,
-               table_scenarios, throughput_scenarios)
+from . import (application_scenarios, fault_scenarios, hot_row_scenarios, peer_scenarios, proxy_scenarios,
+               scale_scenarios, sql_scenarios, table_scenarios, throughput_scenarios)
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 from .schema_scenarios import measure_identity_keys, measure_online_index, measure_outbox
@@ -51,6 +51,8 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "nodes": scale_scenarios.measure_node_scaling,
     "sql": sql_scenarios.measure_sql,
     "applications": application_scenarios.measure_applications,
+    "locking": hot_row_scenarios.measure_locking_ledger,
+    "deferred": hot_row_scenarios.measure_deferred_locks,
 }
 MIN_FREE_BYTES = 4 << 30
 
@@ -71,7 +73,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--no-peer", action="store_true", help="do not run PostgreSQL")
     add("--peer-tls", action="store_true", help="run PostgreSQL with TLS, as Hexad always runs")
     add("--pool", action="store_true", help="offer fixed rates on 12 pipelined connections instead of 512")
-    add("--workload", action="append", choices=sql_scenarios.WORKLOADS, help="limits `sql` to this one; repeatable")
+    add("--workload", action="append", choices=sorted({*sql_scenarios.WORKLOADS, *application_scenarios.APPLICATIONS}),
+        help="limits `sql` and `applications` to this one; repeatable")
     add("--output", type=Path, default=REPOSITORY / "build/bench", help="gets results.json, latency.png and logs/")
     add("--data", type=Path, default=Path("/var/tmp"), help="a directory on the disk to measure (default /var/tmp)")
     add("--base-port", type=int, default=21000, help="the first of 220 loopback ports (default 21000)")
@@ -146,7 +149,7 @@ def main() -> int:
             uses_peer=not arguments.no_peer,
             uses_peer_tls=arguments.peer_tls,
             uses_pool=arguments.pool,
-            sql_workloads=arguments.workload or sql_scenarios.WORKLOADS,
+            workloads=arguments.workload or [],
             base_port=arguments.base_port,
             data_directory=Path(data_directory),
             output_directory=arguments.output,

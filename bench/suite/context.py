@@ -60,7 +60,7 @@ class Context:
     uses_peer: bool
     uses_peer_tls: bool
     uses_pool: bool
-    sql_workloads: list[str]
+    workloads: list[str]
     base_port: int
     data_directory: Path
     output_directory: Path
@@ -69,6 +69,9 @@ class Context:
     def moderate_rate(self) -> int:
         """The rate of the targets that apply under load: 250,000 row changes/s by default."""
         return self.target_rate // 3
+
+    def is_selected(self, workload: str) -> bool:
+        return not self.workloads or workload in self.workloads
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))

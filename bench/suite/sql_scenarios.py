@@ -100,6 +100,16 @@ class SqlWorkloads:
             while block := file.read(1 << 17):
                 copy.write(block)
 
+    def load_table(self, rows_path: Path) -> dict[str, Measurement]:
+        execute = self.connection.execute
+        execute(CREATE_TABLE)
+        measurements = {
+            "copy": self.measure_bulk_statement(lambda: self.copy_rows(rows_path)),
+            "index-build": self.measure_bulk_statement(lambda: execute("CREATE INDEX k_1 ON sbtest1 (k)")),
+        }
+        execute("VACUUM ANALYZE sbtest1")
+        return measurements
+
     def scan_table(self) -> None:
         row = self.fetch_row("SELECT count(*), sum(k) FROM sbtest1 WHERE pad <> ''")
         check_answer("the full scan", row, (self.row_count, self.row_count * (self.row_count + 1) // 2))
@@ -159,14 +169,8 @@ class SqlWorkloads:
             "pgbench": self.measure_tpcb,
         }
         with self.connection:
-            execute = self.connection.execute
-            execute(CREATE_TABLE)
-            measurements = {
-                "copy": self.measure_bulk_statement(lambda: self.copy_rows(rows_path)),
-                "index-build": self.measure_bulk_statement(lambda: execute("CREATE INDEX k_1 ON sbtest1 (k)")),
-            }
-            execute("VACUUM ANALYZE sbtest1")
-            return measurements | {name: workloads[name]() for name in workloads if name in self.context.sql_workloads}
+            measurements = self.load_table(rows_path)
+            return measurements | {name: workloads[name]() for name in workloads if self.context.is_selected(name)}
 
 
 def measure_sql(context: Context) -> Iterator[Result]:
