@@ -33,6 +33,4 @@ A wake-up costs 50 to 75 µs on this virtual machine, mostly in cache misses, so
 
 - Fixed gossip partners would reuse connections, but keep 40 open on each node, and find a missed tail no sooner.
 - Writing the WAL on the node's own thread on tmpfs would halve the wake-ups of a frame, and help only benchmarks.
-- While etcd was starved of CPU and answered in seconds, handshakes with its members were half of the nodes' CPU: each periodic read
-  is hedged to every member, and a request that times out loses its connection. A longer hedge delay for a node's whole client would
-  leave too few attempts within its 2 s timeout when a site is silent. A longer one for the periodic reads alone is not built.
+- While etcd was starved of CPU, handshakes with its members were half of the nodes' CPU. That [was a bug](../bugs/etcd_hedges_cause_handshake_storm.md).

@@ -136,6 +136,7 @@ absl::StatusOr<EtcdGateway::Reply> PostTransaction(EtcdGateway& gateway, const K
   if (transaction.is_large_scan || transaction.reads.size() + transaction.writes.size() > kMaxCheapOperationCount) {
     return gateway.PostExpensive(path, EncodeTransaction(transaction), deadline);
   }
+  if (transaction.writes.empty()) return gateway.PostRead(path, EncodeTransaction(transaction), deadline);
   return gateway.PostWithFailover(path, EncodeTransaction(transaction), deadline);
 }
 

@@ -63,6 +63,8 @@ HttpRequest BuildRequest(const std::string& path, std::string body) {
 // Shared by the fibers of one PostWithHedging, which are all on one loop.
 struct EtcdGateway::Call {
   HttpRequest request;
+  bool is_read = false;
+  size_t attempt_count = 0;
   std::optional<std::string> reply_body;
   absl::Status last_error = absl::DeadlineExceededError("no member replied");
   // By member: a request to it is in flight.
@@ -84,6 +86,12 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithFailover(const std::stri
   return PostWithHedging(BuildRequest(path, std::move(body)), options_.hedge_delay, deadline);
 }
 
+absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostRead(const std::string& path, std::string body,
+                                                         TimePoint deadline) {
+  const Duration hedge_delay = std::max(options_.hedge_delay, 2 * read_latency_.exchange(Duration::zero()));
+  return PostWithHedging(BuildRequest(path, std::move(body)), hedge_delay, deadline, /*is_read=*/true);
+}
+
 absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostExpensive(const std::string& path, std::string body,
                                                               TimePoint deadline) {
   HEXAD_RETURN_IF_ERROR(FindLiveMember(deadline).status());
@@ -91,12 +99,13 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostExpensive(const std::string&
 }
 
 absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostWithHedging(HttpRequest request, Duration hedge_delay,
-                                                                TimePoint deadline) {
+                                                                TimePoint deadline, bool is_read) {
   if (clients_.empty()) {
     return absl::InvalidArgumentError("no etcd endpoint is configured");
   }
   const auto call = std::make_shared<Call>();
   call->request = std::move(request);
+  call->is_read = is_read;
   call->is_pending.resize(clients_.size());
   std::vector<size_t> members = RankMembers();
   const Duration max_hedge_delay = std::max(hedge_delay, options_.max_hedge_delay);
@@ -137,14 +146,17 @@ void EtcdGateway::PostponeSilentSites(const Call& call, std::span<size_t> member
 
 void EtcdGateway::StartAttempt(const std::shared_ptr<Call>& call, size_t member, TimePoint deadline) {
   call->is_pending[member] = true;
-  Spawn([self = shared_from_this(), call, member, deadline] {
-    absl::StatusOr<std::string> body = self->PostToMember(member, call->request, deadline);
+  Spawn([self = shared_from_this(), call, member, deadline, is_first = call->attempt_count++ == 0] {
+    const TimePoint start_time = self->clock_.GetTime();
+    absl::StatusOr<std::string> body =
+        self->PostToMember(member, call->request, call->is_read ? kNoDeadline : deadline);
     call->is_pending[member] = false;
     if (!body.ok()) {
       call->last_error = body.status();
     } else if (!call->reply_body) {
       call->reply_body = *std::move(body);
       self->PreferMember(member);
+      if (call->is_read && is_first) self->read_latency_ = self->clock_.GetTime() - start_time;
     }
     call->attempt_ended.Notify();
   });

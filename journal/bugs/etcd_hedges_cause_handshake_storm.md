@@ -1,0 +1,14 @@
+# Hedged reads of a slow etcd caused a storm of TLS handshakes
+
+**Found by** a profile of storage nodes on a busy machine ([idle costs](../decisions/idle_costs.md)).
+
+**Symptom.** While etcd was starved of CPU and answered in seconds, handshakes with its members were half of the nodes' CPU, which starved etcd further.
+
+**Cause.** A read was hedged after 250 ms, although every member was equally slow, so a node's periodic read became four. Each attempt ended at the
+caller's deadline of 2 s, and an HTTP/1.1 connection with an unanswered request cannot be used again. So every attempt needed a handshake.
+
+**Fix.** A read's attempts continue for `request_timeout`, and so return their connections. If its first attempt was also its fastest, the next read is
+hedged only after twice that latency. That read consumes the estimate, so a member that falls silent after an overload delays or fails one read.
+A fixed, longer delay would have left too few attempts within the deadline whenever a site is silent. Writes are unchanged.
+
+**Test.** `EtcdGatewayTest.OverloadedEtcdGetsNoHedgesOrHandshakes`. With members that answer in 3 s, 20 reads took 80 requests and 80 connections, and now take 20 and none.
