@@ -21,7 +21,9 @@ EpochState::EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& prog
       wal_(wal),
       volume_epoch_(progress.volume_epoch()),
       durable_lsn_(Lsn::FromValue(progress.durable_lsn())),
-      min_read_point_(Lsn::FromValue(progress.min_read_point())) {}
+      min_read_point_(Lsn::FromValue(progress.min_read_point())) {
+  AdoptStorageLimit(progress);
+}
 
 bool EpochState::IsVolumeCommitting() const {
   return durable_lsn_time_ > GetTime() - kCommitGapPeriodCount * copies_.GetOptions().maintenance_period;
@@ -32,12 +34,16 @@ pb::VolumeProgress EpochState::GetProgress() const {
   *progress.mutable_volume_epoch() = volume_epoch_;
   progress.set_durable_lsn(durable_lsn_.GetValue());
   progress.set_min_read_point(min_read_point_.GetValue());
+  progress.set_fence_number(fence_number_);
+  if (storage_limit_ != Lsn::GetMax()) progress.set_storage_limit_lsn(storage_limit_.GetValue());
   return progress;
 }
 
 Lsn EpochState::GetMaterializableLsn(const SegmentCopy& copy) const {
-  return copy.FindPoint(std::min(copy.chain.GetScl(), min_read_point_)).lsn;
+  return copy.FindPoint(std::min({copy.chain.GetScl(), min_read_point_, storage_limit_})).lsn;
 }
+
+bool EpochState::CanStore(Lsn lsn) const { return lsn <= storage_limit_ && !IsVoid(volume_epoch_, lsn); }
 
 void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
   if (volume_epoch.epoch() <= GetEpoch()) return;
@@ -55,6 +61,8 @@ void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
 
 void EpochState::ApplyEpoch(const pb::VolumeEpoch& volume_epoch) {
   volume_epoch_ = volume_epoch;
+  fence_number_ = 0;
+  storage_limit_ = Lsn::GetMax();
   for (const auto& [segment, copy] : copies_.GetCopies()) {
     CheckStoredPages(copies_, volume_epoch_, *copy);
     const Lsn old_tail = copy->chain.GetTail();
@@ -80,6 +88,7 @@ void EpochState::AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point) {
 
 void EpochState::AdoptProgress(const pb::VolumeProgress& progress) {
   EnterEpoch(progress.volume_epoch());
+  AdoptStorageLimit(progress);
   AdvanceReadPoints(Lsn::FromValue(progress.durable_lsn()), Lsn::FromValue(progress.min_read_point()));
 }
 

@@ -19,6 +19,9 @@ class EpochState {
   [[nodiscard]] pb::VolumeProgress GetProgress() const;
   // The copy's stored pages may advance to this chunk end (I5).
   [[nodiscard]] Lsn GetMaterializableLsn(const SegmentCopy& copy) const;
+  // False if a cut voids `lsn`, or the cut that a recovery is about to publish would. No cut can undo a page, a delta
+  // file or a base, so a copy would fail if it had one at such an LSN.
+  [[nodiscard]] bool CanStore(Lsn lsn) const;
 
   // Applies the cuts of a newer epoch, and ignores an older one. Call WaitUntilEpochIsDurable before reporting.
   void EnterEpoch(const pb::VolumeEpoch& volume_epoch);
@@ -29,6 +32,14 @@ class EpochState {
   // Ignores lower points, and points in an epoch whose cuts the node has not applied.
   void AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point);
   void AdoptProgress(const pb::VolumeProgress& progress);
+  // Takes the storage limit of a FenceRequest or VolumeProgress, unless the node has seen a later fence or epoch. The
+  // next manifest saves it.
+  template <typename Message>
+  void AdoptStorageLimit(const Message& message) {
+    if (message.volume_epoch().epoch() != GetEpoch() || message.fence_number() <= fence_number_) return;
+    fence_number_ = message.fence_number();
+    storage_limit_ = message.has_storage_limit_lsn() ? Lsn::FromValue(message.storage_limit_lsn()) : Lsn::GetMax();
+  }
 
   [[nodiscard]] bool HasUnloggedReadPoints() const { return logged_durable_lsn_ < durable_lsn_; }
   void LogReadPoints();
@@ -42,6 +53,8 @@ class EpochState {
   TimePoint durable_lsn_time_ = TimePoint::min();
   Lsn min_read_point_;
   Lsn logged_durable_lsn_;
+  uint64_t fence_number_ = 0;
+  Lsn storage_limit_ = Lsn::GetMax();
 };
 
 }  // namespace hexad::storage

@@ -1,6 +1,5 @@
 #include "storage/copy/log_trimmer.h"
 
-#include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/divergence.h"
@@ -22,8 +21,8 @@ CopyPointer LogTrimmer::FindUntrimmedCopy() const {
   if (entry == store_.GetCopies().end() || !entry->second->IsUsable()) return nullptr;
   const EpochState& epochs = store_.GetEpochs();
   // After an accepted loss of commits, a node that returns can spread a VDL that is void.
-  const bool is_untrimmed = entry->second->chain.GetBase() < epochs.GetDurableLsn() &&
-                            !IsVoid(epochs.GetVolumeEpoch(), epochs.GetDurableLsn());
+  const bool is_untrimmed =
+      entry->second->chain.GetBase() < epochs.GetDurableLsn() && epochs.CanStore(epochs.GetDurableLsn());
   return is_untrimmed ? entry->second : nullptr;
 }
 
@@ -35,7 +34,7 @@ void LogTrimmer::TrimLog() {
   if (epochs.HasUnloggedReadPoints()) epochs.LogReadPoints();
   Wal& wal = store_.GetWal();
   wal.WaitUntilDurable(wal.GetAppendPosition());
-  if (!copy->IsUsable() || IsVoid(epochs.GetVolumeEpoch(), base.lsn)) return;
+  if (!copy->IsUsable() || !epochs.CanStore(base.lsn)) return;
   if (base.lsn > copy->chain.GetTail()) RecordProbe("storage.log_base_jump");
   copy->manifest_base = std::max(copy->manifest_base, base);
   copy->chain.AdvanceBase(base);

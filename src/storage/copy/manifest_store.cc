@@ -110,17 +110,36 @@ bool ManifestStore::BindToVolume(uint64_t volume_id) {
   return manifest_.volume_id() == volume_id;
 }
 
-void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base) {
-  for (const PageFile& file : files) {
-    CheckPageFile(copies_, epochs_.GetVolumeEpoch(), copy, file);
-    if (copy.IsUsable()) {
-      copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
-    } else {
-      copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file.record.number()), file.file});
-    }
-    page_write_count_ += file.entries.size();
-    Yield();
+void ManifestStore::InstallPageFile(SegmentCopy& copy, const PageFile& file) {
+  CheckPageFile(copies_, epochs_.GetVolumeEpoch(), copy, file);
+  if (copy.IsUsable()) {
+    copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
+  } else {
+    DiscardPageFile(copy, file);
   }
+  page_write_count_ += file.entries.size();
+  Yield();
+}
+
+void ManifestStore::DiscardPageFile(const SegmentCopy& copy, const PageFile& file) {
+  copies_.GetObsoleteFiles().push_back({GetPageFileName(copy.id, file.record.number()), file.file});
+}
+
+bool ManifestStore::CommitFetchedPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base) {
+  const auto can_store_page = [this](const PageFileEntry& entry) { return epochs_.CanStore(entry.lsn); };
+  bool can_store = true;
+  for (const PageFile& file : files) {
+    can_store = can_store && std::ranges::all_of(file.entries, can_store_page);
+    can_store ? InstallPageFile(copy, file) : DiscardPageFile(copy, file);
+  }
+  can_store = can_store && epochs_.CanStore(base.lsn);
+  if (!can_store) RecordProbe("storage.fetched_pages_discarded");
+  CommitPages(copy, {}, can_store ? base : ChainPoint());
+  return can_store;
+}
+
+void ManifestStore::CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base) {
+  for (const PageFile& file : files) InstallPageFile(copy, file);
   copy.manifest_page_base = std::max(copy.manifest_page_base, base);
   copy.manifest_base = std::max(copy.manifest_base, base);
   // The record of a copy that has failed or been removed keeps the files that it had then.
@@ -135,7 +154,7 @@ void ManifestStore::CommitDeltas(std::span<const CopyDeltas> deltas) {
   for (const auto& [copy, files] : deltas) {
     for (const pb::DeltaFileRecord& file : files) {
       const ChainPoint end = DeltaList::Entry{file}.GetEnd();
-      if (!copy->IsUsable() || end.lsn <= copy->manifest_page_base.lsn) {
+      if (!copy->IsUsable() || end.lsn <= copy->manifest_page_base.lsn || !epochs_.CanStore(end.lsn)) {
         copies_.GetObsoleteFiles().push_back({GetDeltaFileName(copy->id, file.number())});
         continue;
       }

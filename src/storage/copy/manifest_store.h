@@ -56,7 +56,11 @@ class ManifestStore {
 
   // Durably adds `files` to the copy, and raises its page base to `base`. The caller holds a PageWriteLock. Suspends.
   void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base = {});
-  // Durably adds the files, each of which extends its copy's deltas or replaces one. Suspends.
+  // The same for pages from a peer. If the node cannot store one of them or `base` (EpochState::CanStore), it discards
+  // the files from there on, keeps its page base, and returns false.
+  bool CommitFetchedPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base = {});
+  // Durably adds the files, each of which extends its copy's deltas or replaces one. Discards those that the node
+  // cannot store. Suspends.
   void CommitDeltas(std::span<const CopyDeltas> deltas);
   // Raises a log-only copy's base within its chain. The next manifest frees the WAL.
   void DiscardChunks(SegmentCopy& copy, ChainPoint base);
@@ -72,6 +76,9 @@ class ManifestStore {
   [[nodiscard]] uint64_t GetPageWriteCount() const { return page_write_count_; }
 
  private:
+  // For the next manifest. Suspends.
+  void InstallPageFile(SegmentCopy& copy, const PageFile& file);
+  void DiscardPageFile(const SegmentCopy& copy, const PageFile& file);
   // Saves the manifest, and then raises the page bases and the chains' bases of `copies` to what it records.
   void SaveBases(std::span<SegmentCopy* const> copies);
   void LoadCopy(const pb::CopyRecord& record);

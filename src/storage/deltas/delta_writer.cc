@@ -129,6 +129,7 @@ bool DeltaWriter::AppendDeltas(const CopyPointer& copy, std::span<const Delta> d
   }
   store_.GetManifests().CommitDeltas({&entry, 1});
   for (const Delta& delta : deltas.first(entry.files.size())) {
+    if (copy->manifest_base.lsn < delta.end.lsn) return false;
     const absl::Status status = IndexDelta(store_, *copy, delta.begin, delta.end.lsn, delta.contents);
     HEXAD_CHECK(status.ok(), "AppendDeltas got a delta that was not validated: {}", GetMessage(status));
   }

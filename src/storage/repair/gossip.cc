@@ -415,7 +415,7 @@ void Gossip::AdvanceLogOnlyBase(SegmentCopy& copy, const QuorumRule& rule, uint3
 }
 
 void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {
-  if (base.lsn <= copy.chain.GetBase() || copy.IsWritingPages()) return;
+  if (base.lsn <= copy.chain.GetBase() || copy.IsWritingPages() || !store_.GetEpochs().CanStore(base.lsn)) return;
   if (base.lsn > copy.chain.GetTail()) {
     RecordProbe("storage.log_only_jump");
     const PageWriteLock lock(copy);

@@ -59,7 +59,7 @@ void PageShrinker::ShrinkPages(SegmentCopy& copy, Progress& progress) {
   RecordProbe("storage.pages_shrunk");
   // The images may be older than the base that an interrupted transfer was to reach.
   copy.unfinished_transfer.reset();
-  store_.GetManifests().CommitPages(copy, *files);
+  store_.GetManifests().CommitFetchedPages(copy, *files);
 }
 
 void PageShrinker::FetchSmallerImages(SegmentCopy& copy, const PeerCopy& source, Progress& progress,

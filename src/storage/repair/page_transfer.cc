@@ -120,17 +120,20 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   // Pages that are newer than the base are valid, so an incomplete transfer stores them too.
   absl::StatusOr<std::vector<PageFile>> files;
   RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
-  const bool is_complete = files.ok() && job.plan.stripes.empty();
-  if (is_complete || (files.ok() && !files->empty())) {
-    store_.GetManifests().CommitPages(copy, *files, is_complete ? job.plan.new_base : ChainPoint());
+  const bool has_all_stripes = job.plan.stripes.empty();
+  bool is_stored = files.ok();
+  if (is_stored && (has_all_stripes || !files->empty())) {
+    is_stored =
+        store_.GetManifests().CommitFetchedPages(copy, *files, has_all_stripes ? job.plan.new_base : ChainPoint());
   }
+  const bool is_complete = is_stored && has_all_stripes;
   if (is_complete) {
     copy.transfer_completion_time = GetTime();
     spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment,
                  job.plan.new_base.lsn, sources.size(), (GetTime() - start_time) / 1ms);
   } else {
     RecordProbe("storage.transfer_interrupted");
-    if (files.ok() && copy.damaged_pages.empty()) copy.unfinished_transfer = std::move(job.plan);
+    if (is_stored && copy.damaged_pages.empty()) copy.unfinished_transfer = std::move(job.plan);
   }
   copy.transfer.reset();
   return is_complete;

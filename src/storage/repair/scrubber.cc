@@ -178,8 +178,7 @@ void Scrubber::RepairCopy(SegmentCopy& copy) {
   }
   const absl::StatusOr<std::vector<PageFile>> files = writer.Finish();
   if (!files.ok() || files->empty()) return;
-  store_.GetManifests().CommitPages(copy, *files);
-  if (repaired_pages.empty()) return;
+  if (!store_.GetManifests().CommitFetchedPages(copy, *files) || repaired_pages.empty()) return;
   for (const PageIndex page : repaired_pages) copy.damaged_pages.erase(page);
   RecordProbe("storage.page_repaired");
   repaired_page_count_ += repaired_pages.size();

@@ -81,7 +81,9 @@ absl::StatusOr<CopyPointer> VolumeService::FindUsableCopy(SegmentId segment, uin
 
 absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::FenceReply& reply) {
   store_.GetEpochs().EnterEpoch(request.volume_epoch());
+  store_.GetEpochs().AdoptStorageLimit(request);
   HEXAD_RETURN_IF_ERROR(store_.GetWal().CheckProgress());
+  if (request.has_storage_limit_lsn()) store_.GetManifests().SaveManifest();
   store_.GetEpochs().WaitUntilEpochIsDurable();
   HEXAD_RETURN_IF_ERROR(CheckEpoch(request.volume_epoch().epoch()));
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());

@@ -28,11 +28,13 @@ FencedCopies::FencedCopies(VolumeState& state, const pb::VolumeEpoch& volume_epo
       log_route_(state.topology.GetLogRoute()),
       fences_(GetTime() + state.options.silence_timeout) {}
 
-absl::Status FencedCopies::FenceReadQuorums() {
+absl::Status FencedCopies::FenceReadQuorums(uint64_t fence_number, std::optional<Lsn> storage_limit) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<RoutePointer> routes,
                          ListRecoveryRoutes(routes_, log_route_, volume_epoch_));
   pb::FenceRequest request;
   *request.mutable_volume_epoch() = volume_epoch_;
+  request.set_fence_number(fence_number);
+  if (storage_limit) request.set_storage_limit_lsn(storage_limit->GetValue());
   const std::optional<std::string> skipped_site = std::exchange(read_policy_.stalled_site, std::nullopt);
   for (const Node* node : state_.topology.ListNodes()) {
     if (node->site != skipped_site) fences_.StartCall(*node, request);

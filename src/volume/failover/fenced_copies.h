@@ -48,8 +48,8 @@ class FencedCopies {
   [[nodiscard]] const RoutePointer& GetLogRoute() const { return log_route_; }
   [[nodiscard]] const NodeSurvey<pb::FenceReply>& GetFences() const { return fences_; }
 
-  // Includes the log segment if the last opened epoch uses it.
-  absl::Status FenceReadQuorums();
+  // Includes the log segment if the last opened epoch uses it. FenceRequest describes the parameters.
+  absl::Status FenceReadQuorums(uint64_t fence_number, std::optional<Lsn> storage_limit = std::nullopt);
   // Suspends until more fence replies have arrived. Returns false if none is pending.
   bool CollectFences();
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums, which

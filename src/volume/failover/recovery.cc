@@ -35,6 +35,7 @@ struct RecoveryContext {
   // From there. It is read only if the log is incomplete.
   TailAnalysis prefix{Lsn()};
   TailReadPolicy read_policy;
+  uint64_t fence_count = 0;
 };
 
 // A prefix of the log that an attempt could open.
@@ -62,7 +63,7 @@ class RecoveryAttempt {
                 [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); }) {}
 
   absl::StatusOr<RecoveredLog> Run() {
-    HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums());
+    HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums(++context_.fence_count));
     // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
     absl::StatusOr<KeptLog> kept;
     while (absl::IsDataLoss((kept = ReadCompleteLog()).status())) {
@@ -200,7 +201,7 @@ class RecoveryAttempt {
     if (!HasConsent(loss)) return cause;
 
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
-    HEXAD_RETURN_IF_ERROR(CheckPagesAreBelow(kept->cut));
+    HEXAD_RETURN_IF_ERROR(LimitStorage(kept->cut));
     RecordProbe("recovery.accepted_data_loss");
     spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
     RecoveredLog log = OpenLog(*std::move(kept));
@@ -208,12 +209,12 @@ class RecoveryAttempt {
     return log;
   }
 
-  // The attempt has waited for the missing nodes, so its replies may be seconds old. If one has returned meanwhile, its
-  // peers have adopted its minimum read point and are fetching its pages, and a cut below those would fail them all.
-  absl::Status CheckPagesAreBelow(Lsn cut) {
+  // A missing node may return at any time. Its peers would fetch its pages, and a cut below those would fail them all.
+  // After OK, a read quorum of every segment has nothing stored above `cut`, and keeps it so until the next fence.
+  absl::Status LimitStorage(Lsn cut) {
     FencedCopies copies(state_, volume_epoch_, context_.monitor, context_.read_policy,
                         [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); });
-    HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums());
+    HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums(++context_.fence_count, cut));
     if (context_.min_read_point <= cut) return absl::OkStatus();
     RecordProbe("recovery.missing_disk_returned");
     return MakeError(absl::StatusCode::kUnavailable, "a node with pages beyond LSN {} has returned", cut);

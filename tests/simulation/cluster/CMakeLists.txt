@@ -67,4 +67,3 @@ hexad_add_known_issues(simulated_cluster_test
 # With about one seed in eight, a commit still gets through.
 set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES
   PASS_REGULAR_EXPRESSION "violated with (every seed|some seeds)")
-hexad_add_known_issues(simulated_cluster_test DiskThatReturnsDuringAcceptedLossFailsEveryCopy)

@@ -10,7 +10,6 @@
 #include "protocol/log_segment.h"
 #include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
-#include "simulation/known_issue.h"
 
 namespace hexad::simulation {
 namespace {
@@ -264,22 +263,32 @@ void DelayPublication(RestoreScenario& scenario) {
   rewrite_volume_record();
 }
 
-TEST(KnownIssueTest, DISABLED_DiskThatReturnsDuringAcceptedLossFailsEveryCopy) {
-  ExpectRequirement([](uint64_t seed, bool does_holder_return) {
-    bool has_resumed = false;
+// The parameter is whether the other nodes restart before the disk returns.
+using DiskReturnDuringPublicationTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(RepeatedRestoreTest, DiskReturnDuringPublicationTest, testing::Bool());
+
+TEST_P(DiskReturnDuringPublicationTest, FailsOnlyTheCopiesOnThatDisk) {
+  uint64_t discard_count = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
     RunSeed(seed, [&](RestoreScenario& scenario) {
       Machine& holder = RestoreAllButOneNode(scenario);
-      const std::optional<pb::DataLoss> loss = scenario.WaitForAcceptableLoss();
-      ASSERT_TRUE(loss.has_value());
-      scenario.GetOperator().AcceptDataLoss(loss.value_or(pb::DataLoss()));
+      const pb::DataLoss loss = scenario.WaitForAcceptableLoss().value_or(pb::DataLoss());
+      ASSERT_TRUE(loss.has_intact_lsn());
+      scenario.GetOperator().AcceptDataLoss(loss);
       DelayPublication(scenario);
-      if (does_holder_return) holder.Restart();
+      if (GetParam()) Scenario::CutPower(scenario.GetNodes());
+      Scenario::StartStoppedMachines(scenario.GetNodes());
       Sleep(30s);
+      scenario.SetLinksBlocked({&scenario.GetWriter().GetMachine()}, {&holder}, false);
       scenario.GetSimulator().GetKeyValueStore().UnblockHost(scenario.GetWriter().GetMachine());
-      has_resumed = scenario.ResumeCommits();
+      ASSERT_TRUE(scenario.WaitForPromotion());
+      scenario.ExpectPrefix(Lsn::FromValue(loss.intact_lsn()));
+      EXPECT_TRUE(scenario.ResumeCommits());
+      EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.copy_diverged"), kSegmentCount);
+      discard_count += scenario.GetSimulator().GetProbeCount("storage.fetched_pages_discarded");
     });
-    return has_resumed;
-  });
+  }
+  EXPECT_GT(discard_count, 0);
 }
 
 // The log nodes have trimmed the commits that the data nodes lose. No page has advanced to those commits.
