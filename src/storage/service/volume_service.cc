@@ -89,11 +89,8 @@ absl::Status VolumeService::HandleFence(const pb::FenceRequest& request, pb::Fen
   reply.set_durable_lsn(store_.GetEpochs().GetDurableLsn().GetValue());
   for (const auto& [segment, copy] : store_.GetCopies()) {
     // No cut can shorten a page file or a delta file. A log node has neither, and so does not bound the cut.
-    if (!copy->is_log_only) {
-      const Lsn delta_end = copy->IsUsable() ? copy->manifest_base.lsn : Lsn();
-      reply.set_min_read_point(
-          std::max({reply.min_read_point(), store_.GetEpochs().GetMinReadPoint().GetValue(), delta_end.GetValue()}));
-    }
+    if (!copy->is_log_only) reply.set_min_read_point(store_.GetEpochs().GetMinReadPoint().GetValue());
+    if (copy->HasPages()) reply.set_delta_end_lsn(std::max(reply.delta_end_lsn(), copy->manifest_base.lsn.GetValue()));
     pb::CopyStatus& status = *reply.add_copies();
     copy->GetStatus(status);
     status.set_has_damaged_tail(store_.HasDamagedTail(*copy));

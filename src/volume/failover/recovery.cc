@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/cuts.h"
 #include "protocol/log_segment.h"
@@ -30,8 +31,10 @@ struct RecoveryContext {
   // From the highest VDL. The last opened epoch's commit path determines which of the two is used.
   TailAnalysis tail;
   LogTail log_tail;
-  // The highest that a node has reported. No cut can lie below it (I5).
+  // The highest minimum read point or delta end that a node has reported. No cut can lie below it (I5).
   Lsn min_read_point;
+  // The reported VDLs and minimum read points, across any cut that they end at.
+  std::set<Lsn> transaction_ends;
   // From there. It is read only if the log is incomplete.
   TailAnalysis prefix{Lsn()};
   TailReadPolicy read_policy;
@@ -85,8 +88,12 @@ class RecoveryAttempt {
     context_.tail.RaiseDurableLsn(durable_lsn);
     // A node that missed an accepted loss of commits has a void one.
     if (!IsVoid(volume_epoch_, durable_lsn)) context_.log_tail.RaiseStartLsn(durable_lsn);
-    context_.min_read_point =
-        std::max(context_.min_read_point, ClampToCuts(volume_epoch_, Lsn::FromValue(reply.min_read_point())));
+    const Lsn min_read_point = Lsn::FromValue(reply.min_read_point());
+    const Lsn stored_lsn = std::max(min_read_point, Lsn::FromValue(reply.delta_end_lsn()));
+    context_.min_read_point = std::max(context_.min_read_point, ClampToCuts(volume_epoch_, stored_lsn));
+    for (const Lsn lsn : {durable_lsn, min_read_point}) {
+      context_.transaction_ends.insert(CrossCuts(volume_epoch_, ClampToCuts(volume_epoch_, lsn)));
+    }
   }
 
   // Every transaction up to here is known to have been committed.
@@ -179,6 +186,11 @@ class RecoveryAttempt {
     HEXAD_ASSIGN_OR_RETURN(KeptLog kept, ReadDataTails(context_.prefix, /*uses_log_only_copies=*/false));
     // That batch may begin within a transaction.
     if (kept.cut < min_read_point) return absl::DataLossError("the log ends below the minimum read point");
+    // A delta file may end within a transaction, and the analysis has seen no record up to its start.
+    if (kept.cut == kept.durable_lsn && kept.cut.GetCounter() != 0 && !context_.transaction_ends.contains(kept.cut)) {
+      RecordProbe("recovery.delta_end_without_transaction_end");
+      return absl::DataLossError("the log ends with a delta file, which may end within a transaction");
+    }
     // No VDL proves a write quorum any longer.
     kept.durable_lsn = Lsn();
     return kept;

@@ -106,6 +106,48 @@ TEST(TornLogTest, ConsentOpensNoLogBelowTheStoredPages) {
   });
 }
 
+TEST(TornLogTest, ConsentOpensNoLogAtADeltaEndWithinATransaction) {
+  ClusterConfiguration configuration = CreateConfiguration(4);
+  configuration.server_count = 0;
+  configuration.controller.initial_segment_count = 2;
+  configuration.volume.max_batch_bytes = 512;
+  // The second term does not advance the minimum read point, so its redo goes to delta files.
+  configuration.volume.replica_grace_period = 1h;
+  Scenario scenario(1, configuration);
+  std::optional<PageEngine> writer;
+  scenario.GetSimulator().RunFiber([&](Environment&) {
+    writer.emplace(scenario, "writer", "a");
+    const auto restart_writer = [&] {
+      writer->GetMachine().Restart();
+      Sleep(100ms);
+    };
+    // Each record is a batch.
+    const auto write_pages = [&](std::initializer_list<PageId> pages) {
+      ASSERT_TRUE(WaitUntil([&] { return writer->IsPromoted(); }, 20s));
+      RedoTransaction transaction;
+      for (const PageId page : pages) PageEngine::AddPage(page, std::string(1000, 'x'), transaction);
+      ASSERT_EQ(writer->Commit(transaction, 1s), absl::OkStatus());
+      Sleep(3s);
+    };
+    write_pages({{0, 1}});
+    restart_writer();
+    write_pages({{0, 2}});
+    OldDisks disks(scenario);
+    write_pages({{1, 1}, {0, 3}});
+    writer->GetMachine().CutPower();
+    disks.RestoreSnapshots();
+    restart_writer();
+    absl::StatusOr<pb::ServerStatus> status;
+    const auto reports_loss = [&] {
+      status = scenario.GetOperator().FetchServerStatus(writer->GetMachine());
+      return status.ok() && status->has_data_loss();
+    };
+    ASSERT_TRUE(WaitUntil(reports_loss, 10s));
+    EXPECT_FALSE(status->data_loss().has_intact_lsn()) << "the prefix has only the transaction's first record";
+    EXPECT_GT(scenario.GetSimulator().GetProbeCount("recovery.delta_end_without_transaction_end"), 0);
+  });
+}
+
 TEST(TornLogTest, WaitsForRecordsOfEarlierEpochs) {
   RunScenario(CreateConfiguration(4), [](Scenario& scenario) {
     OldDisks disks(scenario);
