@@ -267,6 +267,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Status and verification
 
+- [With log nodes, `hexad verify` replaced an expired snapshot with another expired one](bugs/verification_renews_expired_snapshot.md)
 - [A replica without a writer had no lag metric](bugs/detached_replica_has_no_lag_metric.md)
 - [`status --wait` passed between the crashes of a controller](bugs/healthy_while_controller_crashes.md)
 - [`status --wait` passed while a site was far behind](bugs/healthy_while_site_lags.md)
@@ -326,6 +327,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Writer, replicas and the volume library
 
+- [A recovery began to use a log segment that had no read quorum](bugs/log_segment_used_without_read_quorum.md)
 - [A segment that no controller announced blocked failover](bugs/unannounced_segment_blocks_failover.md)
 - [A deposed writer aborted if a TLS handshake began while it restarted](bugs/deposed_writer_aborts_during_restart.md)
 - [A deposed writer answered `hexad_last_commit_lsn()` as a replica](bugs/deposed_writer_answers_as_replica.md)
