@@ -1,9 +1,10 @@
 // Hardware limit of the whole main job: client, cache misses, and a write quorum, with opaque bytes and no database.
 // It has no TLS, no replicas and no row locks, and its nodes build no pages.
-//   ledger_roofline node LISTEN_IP PORT DIRECTORY PAGE_FILE_MIB
-//   ledger_roofline writer LISTEN_IP PORT HOST:PORT...     (storage nodes; each six in turn hold one segment)
+//   ledger_roofline node LISTEN_IP PORT DIRECTORY PAGE_FILE_MIB [NODES]   (a log node distributes its log to NODES)
+//   ledger_roofline writer LISTEN_IP PORT APPEND_NODES READ_NODES   (each six append nodes in turn hold one segment)
 //   ledger_roofline proxy LISTEN_IP PORT HOST:PORT         (carries many clients on a few connections to the writer)
 //   ledger_roofline client HOST:PORT [NAME=VALUE...]       (the names are in RunClient)
+// A list of nodes is HOST:PORT,HOST:PORT...
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
@@ -15,6 +16,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <cstdlib>
@@ -23,6 +25,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <ranges>
 #include <string>
 #include <thread>
 #include <unordered_map>
@@ -85,6 +88,12 @@ int OpenConnection(const std::string& address) {
   return DisableNagle(fd);
 }
 
+std::vector<std::string> SplitAddresses(const std::string& list) {
+  std::vector<std::string> addresses;
+  for (auto address : std::views::split(list, ',')) addresses.emplace_back(address.begin(), address.end());
+  return addresses;
+}
+
 bool SendZeros(int fd, size_t size) {
   static const std::vector<char> zeros(kBufferBytes);
   for (ssize_t sent; size > 0; size -= sent) {
@@ -138,6 +147,29 @@ class Poller {
 
 size_t page_file_bytes, wal_bytes;
 
+// A log node stops acknowledging while this much is undistributed, so that the data nodes bound the rate.
+constexpr long kMaxUndistributedBytes = 64 << 20;
+constexpr std::chrono::milliseconds kDistributionInterval(50);
+bool is_log_node;
+std::atomic<long> undistributed_bytes;
+
+// Gives each of `addresses` an equal share of the log, and waits for none of their acknowledgements.
+[[noreturn]] void RunDistributionLoop(const std::vector<std::string>& addresses) {
+  std::vector<int> sockets;
+  for (const std::string& address : addresses)
+    Require(send(sockets.emplace_back(OpenConnection(address)), "A", 1, MSG_NOSIGNAL) == 1, "send to a data node");
+  for (auto deadline = std::chrono::steady_clock::now();;) {
+    std::this_thread::sleep_until(deadline += kDistributionInterval);
+    const long share_bytes = undistributed_bytes / std::ssize(sockets);
+    for (int fd : sockets) {
+      char acknowledgements[4096];
+      recv(fd, acknowledgements, sizeof acknowledgements, MSG_DONTWAIT);
+      Require(SendZeros(fd, share_bytes), "send to a data node");
+      undistributed_bytes -= share_bytes;
+    }
+  }
+}
+
 void ServeAppends(int fd, int wal, char* buffer) {
   long durable_bytes = 0, offset = 0;
   for (ssize_t size; (size = read(fd, buffer, kBufferBytes)) > 0;) {
@@ -145,6 +177,8 @@ void ServeAppends(int fd, int wal, char* buffer) {
     Require(pwrite(wal, buffer, aligned_size, offset) == aligned_size, "pwrite");
     offset = (offset + aligned_size) % wal_bytes;
     durable_bytes += size;
+    if (is_log_node) undistributed_bytes += size;
+    while (undistributed_bytes > kMaxUndistributedBytes) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     if (send(fd, &durable_bytes, 8, MSG_NOSIGNAL) != 8) return;
   }
 }
@@ -178,7 +212,10 @@ void ServeProbes(int fd, int page_file, char* buffer) {
   syscall(SYS_io_destroy, context);
 }
 
-[[noreturn]] void RunNode(const char* ip, int port, const std::string& directory, size_t page_file_mib) {
+[[noreturn]] void RunNode(const char* ip, int port, const std::string& directory, size_t page_file_mib,
+                          const std::vector<std::string>& data_nodes) {
+  is_log_node = !data_nodes.empty();
+  if (is_log_node) std::thread(RunDistributionLoop, data_nodes).detach();
   page_file_bytes = page_file_mib << 20;
   wal_bytes = page_file_bytes / 8;
   auto allocate_buffer = [] { return static_cast<char*>(memset(aligned_alloc(4096, kBufferBytes), 1, kBufferBytes)); };
@@ -348,14 +385,15 @@ std::deque<Link> OpenLinks(const std::vector<std::string>& addresses, char kind,
   }
 }
 
-[[noreturn]] void RunWriter(const char* ip, int port, const std::vector<std::string>& addresses) {
+[[noreturn]] void RunWriter(const char* ip, int port, const std::vector<std::string>& append_nodes,
+                            const std::vector<std::string>& read_nodes) {
   static Poller pollers[kSessionThreads];
   for (int i = 0; i < kSessionThreads; i++) {
     pollers[i].Add(reply_events[i] = eventfd(0, EFD_NONBLOCK), nullptr);
     std::thread(RunSessionLoop, std::ref(pollers[i]), i).detach();
   }
-  std::thread(RunProbeLoop, addresses).detach();
-  std::thread(RunLogLoop, addresses).detach();
+  std::thread(RunProbeLoop, read_nodes).detach();
+  std::thread(RunLogLoop, append_nodes).detach();
   for (int listener = OpenListener(ip, port), i = 0;; i = (i + 1) % kSessionThreads) {
     auto* session = new Session{{DisableNagle(accept(listener, nullptr, nullptr)), {}, {}}, i};
     pollers[i].Add(session->fd, session);
@@ -489,8 +527,10 @@ void RunClient(const std::string& address, const std::vector<std::string>& argum
 
 int main(int argc, char** argv) {
   const std::string role = argc > 1 ? argv[1] : "";
-  if (role == "node" && argc == 6) RunNode(argv[2], atoi(argv[3]), argv[4], atoi(argv[5]));
-  if (role == "writer" && argc >= 10) RunWriter(argv[2], atoi(argv[3]), {argv + 4, argv + argc});
+  if (role == "node" && (argc == 6 || argc == 7))
+    RunNode(argv[2], atoi(argv[3]), argv[4], atoi(argv[5]), SplitAddresses(argc == 7 ? argv[6] : ""));
+  if (role == "writer" && argc == 6)
+    RunWriter(argv[2], atoi(argv[3]), SplitAddresses(argv[4]), SplitAddresses(argv[5]));
   if (role == "proxy" && argc == 5) RunProxy(argv[2], atoi(argv[3]), argv[4]);
   if (role != "client" || argc < 3) return fputs("usage: see the top of ledger_roofline.cc\n", stderr), 2;
   RunClient(argv[2], {argv + 3, argv + argc});

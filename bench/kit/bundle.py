@@ -84,9 +84,12 @@ def format_cluster_file(layout: Layout, build_name: str, settings: list[str]) ->
                         "metrics_host": process.host.address, "metrics_port": process.metrics_port}
         if process.kind in THIRD_PORT_KEYS:
             table_values[THIRD_PORT_KEYS[process.kind]] = process.port + 2
+        if process.kind == "log":
+            table_values["role"] = "log"
         if process.kind == "controller":
             table_values["status_host"] = process.host.address
-        lines += ["", f"[[{process.kind}]]", *(f"{key} = {json.dumps(value)}" for key, value in table_values.items())]
+        lines += ["", f"[[{process.command}]]"]
+        lines += [f"{key} = {json.dumps(value)}" for key, value in table_values.items()]
     return "\n".join(lines) + "\n"
 
 

@@ -114,7 +114,7 @@ class HostRunner:
     def stall_nodes(self, build_name: str, sites: list[str] | None, start_time: float, duration_s: int) -> None:
         """Every host draws the same consecutive stalls, of log-uniform lengths, and applies those of its own nodes."""
         nodes = [process for process in self.layout.list_processes(build_name)
-                 if process.kind == "storage" and (not sites or process.host.site in sites)]
+                 if process.command == "storage" and (not sites or process.host.site in sites)]
         generator = random.Random(start_time)
         end_time = start_time + duration_s
         while nodes and start_time < end_time:
@@ -150,20 +150,29 @@ class HostRunner:
         os.sync()
         for process in processes:
             directory = self.directory / build_name / process.name
-            start_detached(directory, [get_hexad_program(self.bundle, build_name), process.kind, "--dir", directory],
+            start_detached(directory, [get_hexad_program(self.bundle, build_name), process.command, "--dir", directory],
                            {"RUNTIME_DIRECTORY": str(self.get_boot_directory(build_name))})
 
     def start_floor(self, file_mib: int) -> None:
         program, port = self.bundle / "bin/ledger_roofline", self.layout.floor_port
         directory = self.directory / FLOOR / self.host.role
         address = socket.gethostbyname(self.host.address)
+        log_hosts = self.layout.list_floor_log_hosts()
+
+        def wait_for_nodes(hosts: list[Host]) -> str:
+            for host in hosts:
+                wait_for_listener(host.address, port)
+            return ",".join(f"{host.address}:{port}" for host in hosts)
+
         if self.host.role == "storage":
             start_detached(directory, [program, "node", address, port, directory, file_mib])
+        elif self.host in log_hosts:
+            receivers = wait_for_nodes(self.layout.list_floor_receivers(self.host))
+            start_detached(directory, [program, "node", address, port, directory, file_mib, receivers])
         elif self.host.role == "writer":
-            nodes = self.layout.list_hosts("storage")
-            for node in nodes:
-                wait_for_listener(node.address, port)
-            start_detached(directory, [program, "writer", address, port, *(f"{node.address}:{port}" for node in nodes)])
+            storage_hosts = self.layout.list_hosts("storage")
+            start_detached(directory, [program, "writer", address, port, wait_for_nodes(log_hosts or storage_hosts),
+                                       wait_for_nodes(storage_hosts)])
 
     def start_postgres(self) -> None:
         standbys, port = self.layout.list_standby_hosts(), self.layout.postgres_port

@@ -6,10 +6,11 @@ import json
 import re
 from pathlib import Path
 
-ROLES = ("writer", "replica", "storage", "control", "client")
+ROLES = ("writer", "replica", "storage", "log", "control", "client")
 SITE_COUNT = 3
 COPY_COUNT = 6
 ETCD_MEMBERS_PER_SITE = 3
+LOG_HOSTS_PER_SITE = 3
 MAX_NODES_PER_HOST = 200
 # Each build has this many ports on every host, after those of the floor and the peer.
 PORTS_PER_BUILD = 1000
@@ -35,6 +36,11 @@ class Process:
     name: str
     host: Host
     port: int
+
+    @property
+    def command(self) -> str:
+        """The subcommand of `hexad`, and the table of the cluster file."""
+        return "storage" if self.kind == "log" else self.kind
 
     @property
     def metrics_port(self) -> int:
@@ -79,6 +85,14 @@ class Layout:
         by_site = [[host for host in self.hosts if (host.role, host.site) == (role, site)] for site in sites]
         return [host for row in itertools.zip_longest(*by_site) for host in row if host]
 
+    def list_floor_log_hosts(self) -> list[Host]:
+        """The floor has no spares."""
+        return self.list_hosts("log")[:COPY_COUNT]
+
+    def list_floor_receivers(self, log_host: Host) -> list[Host]:
+        """The storage hosts to which the floor's node on `log_host` distributes its log."""
+        return [host for host in self.list_hosts("storage") if host.site == log_host.site]
+
     def list_standby_hosts(self) -> list[Host]:
         return (self.list_hosts("replica") + self.list_hosts("storage"))[:COPY_COUNT - 1]
 
@@ -92,6 +106,7 @@ class Layout:
             site_hosts = itertools.cycle(control_hosts or [host for host in storage_hosts if host.site == site])
             placements += [(kind, next(site_hosts)) for kind in ["etcd"] * ETCD_MEMBERS_PER_SITE + ["controller"]]
         placements += [("storage", host) for host in storage_hosts for _ in range(host.node_count)]
+        placements += [("log", host) for host in self.list_hosts("log")]
         if build_name in self.proxy_build_names:
             placements += [("proxy", host) for host in self.list_hosts("client")]
 
@@ -132,4 +147,7 @@ def parse_hosts(path: Path) -> list[Host]:
     storage_sites = {host.site for host in hosts if host.role == "storage"}
     if roles.count("writer") != 1 or roles.count("storage") < COPY_COUNT or len(storage_sites) != SITE_COUNT:
         raise KitError(f"{path}: expected one writer, and at least {COPY_COUNT} storage hosts in {SITE_COUNT} sites")
+    log_sites = sorted(host.site for host in hosts if host.role == "log")
+    if log_sites and log_sites != sorted(list(storage_sites) * LOG_HOSTS_PER_SITE):
+        raise KitError(f"{path}: expected no log host, or {LOG_HOSTS_PER_SITE} in each site of the storage hosts")
     return hosts

@@ -37,7 +37,8 @@ SUMMED_FIGURES = {"row_changes_per_s", "transactions_per_s", "acknowledged", "re
 REPLICA_READ_RATE = 10_000
 REPLICA_READ_CONNECTION_COUNT = 128
 SUMMARY_COLUMNS = ("row_changes_per_s", "p50_ms", "p99_ms", "p999_ms", "longest_pause_ms", "writer_cpu_us",
-                   "replica_cpu_us", "storage_cpu_us", "proxy_cpu_us", "generator_cpu_cores", *WRITER_COUNTERS)
+                   "replica_cpu_us", "storage_cpu_us", "log_cpu_us", "proxy_cpu_us", "generator_cpu_cores",
+                   *WRITER_COUNTERS)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -131,8 +132,8 @@ class LedgerRunner:
         self.command.append("--dsn=" + run_program(program, "dsn", directory, *dsn_arguments).strip())
         if self.group.index > 0:
             return
-        kinds = ("server", "storage", "proxy") if variant.route == PROXY else ("server", "storage")
-        self.processes = [process for process in processes if process.kind in kinds]
+        commands = ("server", "storage", "proxy") if variant.route == PROXY else ("server", "storage")
+        self.processes = [process for process in processes if process.command in commands]
         if self.options.has_replica_reads:
             self.run_arguments += [
                 "--read-dsn=" + run_program(program, "dsn", directory, "--server", process.name).strip()
@@ -201,9 +202,10 @@ class FloorRunner:
         max_node_count = len(layout.list_hosts("storage")) // COPY_COUNT * COPY_COUNT
         if options.floor_node_count not in (None, *range(COPY_COUNT, max_node_count + 1, COPY_COUNT)):
             raise KitError(f"--floor-nodes must be a multiple of {COPY_COUNT}, up to {max_node_count}")
+        log_host_count = len(layout.list_floor_log_hosts())
         candidates = [
             divide_scenario(variant.scenario, group).get_floor_settings()
-            | {"interval_us": interval_us, "log_nodes": count, "read_nodes": count}
+            | {"interval_us": interval_us, "log_nodes": log_host_count or count, "read_nodes": count}
             for interval_us, count in itertools.product(
                 [options.floor_interval_us] if options.floor_interval_us else FLOOR_INTERVALS_US,
                 [options.floor_node_count] if options.floor_node_count else sorted({COPY_COUNT, max_node_count}))]
@@ -212,7 +214,7 @@ class FloorRunner:
             self.settings = max(candidates,
                                 key=lambda item: float(self.run_client(item | {"seconds": 1})["row_changes_per_s"]))
             print(f"{self.label}: the best settings are --floor-interval-us={self.settings['interval_us']} "
-                  f"--floor-nodes={self.settings['log_nodes']}", file=sys.stderr, flush=True)
+                  f"--floor-nodes={self.settings['read_nodes']}", file=sys.stderr, flush=True)
 
     def run_client(self, settings: dict[str, int]) -> Figures:
         self.group.gather_values()
