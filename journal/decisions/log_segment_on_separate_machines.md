@@ -3,3 +3,27 @@
 **Question.** On one machine 600 data nodes, the writer and the load share 32 cores, and the network is free. That cannot show whether the writer's cores, its link
 or the log nodes limit the main job: 750,000 row changes/s at 600 nodes, also with a site down. The smallest layout that can has an 8-core writer, two client
 machines, five replicas, nine log machines, three for etcd, and 60 of two cores with ten nodes each.
+
+**Method.** The [kit](../../bench/README.md#separate-machines), with 4,000 segments, 13 million accounts, TLS and fsync. The machines are virtual, and a tunnel carries
+their traffic on their own cores, with a round trip of 2 ms. Each figure is one run unless it has a range.
+
+## With distribution by the writer (42243de)
+
+| Load, through proxies | Hexad | Floor |
+|---|---|---|
+| Closed loop, 2,048 connections | 474,000 and 439,000 row changes/s | |
+| Closed loop, 4,096 connections from two machines | 527,000 | 1,642,000 |
+| p99 at 250,000/s, with 10,000 reads/s on each replica | 34 and 40 ms | 18 and 22 ms |
+| p99 at 750,000/s | Not reached | 25 and 49 ms |
+| The large ledger: 50 million accounts, 22 million entries, 64 MiB of cache | 47,700, p99 877 ms | 453,000, p99 148 ms |
+
+- **The writer's link is the first limit.** It sent 471 MB/s, about 1,000 bytes for each row change: nine log copies, six data copies and a replica, at 63 bytes each.
+  The spares were fed because the full link delayed every batch by more than their 20 ms, which filled the link further. At 250,000/s it sent 780 bytes.
+- **Its cores are the second.** It took 9.7 µs for each row change: 6.3 in the session loops, 1.2 in the log's loop, 1.3 in the data streams and 0.6 in the distributor. The tunnel took another
+  1.3 cores, and the host 0.9.
+- The guess that the log nodes would limit the rate was wrong: they were 90% idle, and the data machines 75%.
+- The large ledger's read messages carried 1.8 reads each, and the writer took 66 µs for each row change.
+
+At 250,000/s, a site was cut off for a minute while one other node was always stopped, for up to 19 s. The cut and the stalled log nodes cost nothing, but writes were refused twice:
+for 1.4 s, when over 100 healthy nodes fell silent 8 s into a stall; and for 2.7 s, when the site's first node answered again, which ended the outage's rules before its copies had caught up.
+Then every machine but the clients' lost power with its unsynced writes. Commits resumed after 26 s, and every acknowledged one was found.
