@@ -58,6 +58,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A pg_catalog that is generated from the schema](decisions/system_catalog.md)
 - [Reacting to a fault at 600 nodes](decisions/storms.md)
 - [The time that scripts/test takes](decisions/test_time.md)
+- [Tests on a machine that is slower than ours](decisions/test_overload.md)
 - [A torn log, diverged copies and foreign engines](decisions/torn_log.md)
 - [Verifying a volume under load](decisions/verification_under_load.md)
 - [WAL latency and a node's background work](decisions/wal_latency.md)

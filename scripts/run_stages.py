@@ -52,9 +52,9 @@ def count_jobs(cores_per_job: int, mebibytes_per_job: int) -> int:
 
 
 def count_workers() -> int:
-    """A worker runs a cluster of about 25 processes. That averages under one core, and preallocates over 1 GiB."""
+    """A worker's cluster preallocates up to 1.2 GiB. tests/conftest.py keeps the running tests within the cores."""
     free_gibibytes = min(shutil.disk_usage(path).free for path in ("/var/tmp", tempfile.gettempdir())) >> 30
-    return max(1, min(len(os.sched_getaffinity(0)) * 9 // 16, count_jobs(1, 4000), free_gibibytes // 2))
+    return max(1, min(len(os.sched_getaffinity(0)) * 7 // 8, count_jobs(1, 4000), free_gibibytes * 2 // 3))
 
 
 def define_stages(arguments: argparse.Namespace) -> list[Stage]:
@@ -143,7 +143,7 @@ def parse_arguments() -> argparse.Namespace:
                         help=f"{', '.join(SELECTABLE_STAGES)} (all; with --test, those that need no sanitizer)")
     parser.add_argument("--test", action="append", default=[], dest="test_names", metavar="NAME",
                         help="run only the tests whose names contain NAME; may be repeated")
-    parser.add_argument("--workers", type=int, help="how many clusters may run at a time (9/16 of the cores)")
+    parser.add_argument("--workers", type=int, help="how many clusters may run at a time (7/8 of the cores)")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.stages) - set(SELECTABLE_STAGES):
         parser.error(f"unknown stages {sorted(unknown_names)}; expected some of {SELECTABLE_STAGES}")

@@ -24,7 +24,7 @@ The figures are from a shared machine at load averages of 60 to 280, so they are
 | Two shards of the exhaustive promise check | Chosen. Each runs its own faults first, and then draws from all |
 | One cluster for the SQL cases | Not built. Only 22 have the default settings, so it would save 80 s of workers' time, or 3 s of the run, and a case could affect the next |
 | Conditions instead of sleeps | `long_report` ends at its first violation, and `statement_memory_unbounded` lost 30 s of sleeps that only preceded diagnostics. The other sleeps were left: together they are about 40 s of the run, and many wait out a documented delay |
-| Three etcd members for cases that inject no etcd fault | Not built: `hexad local up` has no such flag. It would save about half of the cases' CPU time |
+| Three etcd members for cases that inject no etcd fault | [Built later](test_overload.md) |
 
 From these figures, 24 workers should have needed about 11 minutes for the queue. That estimate was wrong: they saturated the 32 cores,
 about half of them with etcd, at a load average of up to 280. A lone commit then took 15 ms, and two cases failed their set-up for

@@ -110,6 +110,9 @@ void AddUpCommand(CLI::App& group) {
   up.add_option("--proxies", options->proxy_count,
                 "Session proxies, one in a site; also adds them to an existing cluster [1]")
       ->check(CLI::Range(0, 3));
+  up.add_option("--etcd-members", options->etcd_member_count,
+                "9 survive the loss of a site and one more member; 3 use less CPU, and survive only a site [9]")
+      ->check(CLI::IsMember({3, 9}));
   up.add_option("--segment-size", options->segment_size, "The size of a segment [10GiB]")->check(CreateSizeValidator());
   up.add_option("--segments", options->initial_segment_count, "The initial segment count [the storage node count]")
       ->check(CLI::Range(1, 65'536));

@@ -29,7 +29,7 @@ def create_bundle(hosts_text, directory):
 @pytest.fixture
 def readable_directory():
     """Unlike tmp_path, the peer's user can reach it."""
-    directory = Path(tempfile.mkdtemp(prefix="hexad-kit-"))
+    directory = Path(tempfile.mkdtemp(prefix="hexad-kit-", dir=os.environ.get("DATA_DIRECTORY")))
     directory.chmod(0o755)
     yield directory
     shutil.rmtree(directory)

@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+import tempfile
 from pathlib import Path
 
 import psutil
@@ -18,7 +19,7 @@ pytestmark = pytest.mark.xdist_group("benchmark_suite")
 
 
 def run_suite(directory, *arguments):
-    (data_directory := directory / "data").mkdir()
+    data_directory = Path(tempfile.mkdtemp(dir=os.environ.get("DATA_DIRECTORY", directory)))
     command = [REPOSITORY / "scripts/bench", "--scale=0.01", "--rate=6000", "--duration=2", f"--base-port={BASE_PORT}"]
     command += [f"--data={data_directory}", f"--output={directory}", *arguments]
     result = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"HEXAD_BINARY": BINARY})

@@ -2,11 +2,14 @@
 
 import contextlib
 import functools
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness import DEFAULT_TIMEOUT_S, Cluster, Load, Postgres
+from harness.cluster_directory import create_data_directory, get_etcd_flags
 
 
 @functools.cache
@@ -21,7 +24,10 @@ def open_cluster_factory(tmp_path_factory):
         def create_cluster(**options):
             if options.get("netns") and not can_create_namespaces():
                 pytest.skip("network namespaces are not permitted")
-            new_cluster = Cluster(tmp_path_factory.mktemp("hexad") / "cluster", **options)
+            parent_directory = Path(create_data_directory("hexad_test_"))
+            cleanup.callback(shutil.rmtree, parent_directory)
+            new_cluster = Cluster(parent_directory / "cluster", **get_etcd_flags() | options)
+            new_cluster.log_directory = tmp_path_factory.mktemp("hexad") / "cluster-logs"
             cleanup.callback(new_cluster.destroy_cluster)
             new_cluster.bring_up()
             return new_cluster

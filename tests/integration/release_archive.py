@@ -20,7 +20,7 @@ from harness import Cluster, run_hexad, wait_until
 
 PASSWORD = "release-archive"
 SECOND_USER = "auditor"
-SECOND_PASSWORD = "second-user"
+SECOND_PASSWORD = "second-user-password"
 RESULTS_FILE = "results.json"
 # etcd keeps the nodes' former addresses until they register again, so this is an address that no other cluster has.
 ARCHIVED_HOST = "127.1.0.1"
@@ -43,6 +43,11 @@ QUERIES = [
     "SELECT table_name, column_name, data_type, is_nullable FROM information_schema.columns ORDER BY 1, 2",
     "SELECT indexname FROM pg_indexes ORDER BY 1",
 ]
+
+
+def get_second_password(archive: Path) -> str:
+    """Releases before 0.3.0 accepted fewer than 12 characters."""
+    return "second-user" if archive.name.startswith(("0.1.", "0.2.")) else SECOND_PASSWORD
 
 
 def read_results(cluster: Cluster, server: str | None, queries: list[str]) -> dict[str, str]:

@@ -17,6 +17,7 @@ from harness import BINARY, DEFAULT_TIMEOUT_S, REPOSITORY, Cluster, run_hexad, w
 @pytest.mark.parametrize("arguments, expected_message", [
     (["local", "up", "--nodes-per-sight", "3"], "unknown argument: --nodes-per-sight"),
     (["local", "up", "--nodes-per-site", "1"], "--nodes-per-site"),
+    (["local", "up", "--etcd-members", "4"], "--etcd-members"),
     (["local", "up", "--segment-size", "10G"], "--segment-size: expected a size"),
     (["local", "up", "--set", "storage.redo=1GiB"], "defaults.storage.redo: unknown key"),
     (["status"], "cluster.toml: No such file"),
@@ -44,6 +45,18 @@ def test_down_keeps_data_and_releases_namespaces(create_cluster):
 
     assert "--replicas" in cluster.run_command("local", "up", "--replicas", 1, check=False).stderr
     cluster.bring_up()
+    assert cluster.open_connection().execute("SELECT id FROM kept").fetchall() == [(7,)]
+
+
+def test_three_etcd_members_fail_over_after_a_site_loss(create_cluster):
+    cluster = create_cluster(etcd_members=3, nodes_per_site=2)
+    assert cluster.list_names("etcd") == ["etcd-a1", "etcd-b1", "etcd-c1"]
+    result = cluster.run_command("local", "up", "--etcd-members", 9, check=False)
+    assert "--etcd-members: the existing cluster has 3, not 9" in result.stderr
+    cluster.open_connection().execute("CREATE TABLE kept (id int); INSERT INTO kept VALUES (7)")
+    writer_name = cluster.wait_for_writer()
+    cluster.kill_processes("site-" + cluster.get_process_config(writer_name)["site"])
+    cluster.wait_for_writer(excluded_name=writer_name)
     assert cluster.open_connection().execute("SELECT id FROM kept").fetchall() == [(7,)]
 
 

@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, run_hexad, wait_until
-from release_archive import SECOND_PASSWORD, SECOND_USER, extract_archive, read_results, write_rows
+from release_archive import SECOND_USER, extract_archive, get_second_password, read_results, write_rows
 
 ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
 UNREADABLE_DATA_PATTERN = re.compile(r"discarding the data directory|has failed|is damaged|disk read failed")
@@ -51,7 +51,8 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
         assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 3
         assert "its copies are unverified" in cluster.read_log(node)
 
-    with cluster.open_connection(user=SECOND_USER, password=SECOND_PASSWORD, target_session_attrs="any") as connection:
+    password = get_second_password(archive)
+    with cluster.open_connection(user=SECOND_USER, password=password, target_session_attrs="any") as connection:
         assert connection.execute("SELECT note FROM typed WHERE id = 3000").fetchone() == ("overflow " * 10_000,)
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             connection.execute("DELETE FROM typed")

@@ -13,7 +13,6 @@ namespace hexad {
 namespace {
 
 constexpr std::array<std::string_view, 3> kSites = {"a", "b", "c"};
-constexpr size_t kEtcdMembersPerSite = 3;
 // For storage nodes and proxies that are added later.
 constexpr size_t kSparePortCount = 20;
 
@@ -92,7 +91,7 @@ toml::table CreateAddressTable(const ClusterConfig& config, ProcessKind kind, co
 }  // namespace
 
 size_t LocalLayout::CountPorts() const {
-  const size_t other_process_count = replica_count + 1 + proxy_count + (1 + kEtcdMembersPerSite) * kSites.size();
+  const size_t other_process_count = replica_count + 1 + proxy_count + kSites.size() + etcd_member_count;
   return 2 * (nodes_per_site + log_nodes_per_site) * kSites.size() + 3 * other_process_count + kSparePortCount;
 }
 
@@ -117,7 +116,7 @@ toml::table CreateLocalDocument(const LocalLayout& layout, const MachineResource
   };
   add_processes(ProcessKind::kServer, layout.replica_count + 1);
   add_processes(ProcessKind::kController, kSites.size());
-  add_processes(ProcessKind::kEtcd, kEtcdMembersPerSite * kSites.size());
+  add_processes(ProcessKind::kEtcd, layout.etcd_member_count);
   add_processes(ProcessKind::kStorage, layout.nodes_per_site * kSites.size());
   add_processes(ProcessKind::kStorage, layout.log_nodes_per_site * kSites.size(), /*are_log_nodes=*/true);
   add_processes(ProcessKind::kProxy, layout.proxy_count);

@@ -20,6 +20,8 @@ struct LocalLayout {
   size_t replica_count = 5;
   // At most one in each site.
   size_t proxy_count = 1;
+  // A multiple of the site count.
+  size_t etcd_member_count = 9;
   uint16_t base_port = 0;
   // Set if each site has a network namespace.
   std::optional<uint32_t> subnet_index;

@@ -68,6 +68,7 @@ ClusterDirectory CreateCluster(const Path& file, const LocalUpOptions& options) 
   }
   layout.replica_count = options.replica_count.value_or(layout.replica_count);
   layout.proxy_count = options.proxy_count.value_or(layout.proxy_count);
+  layout.etcd_member_count = options.etcd_member_count.value_or(layout.etcd_member_count);
   if (options.base_port && *options.base_port + layout.CountPorts() > UINT16_MAX) {
     throw CommandError("--base-port: the cluster needs {} ports, which do not fit above {}", layout.CountPorts(),
                        *options.base_port);
@@ -110,6 +111,7 @@ ClusterDirectory ReopenCluster(const Path& file, const LocalUpOptions& options) 
                            : "--no-log-nodes: the existing cluster has them; omit the flag, or use another --dir");
   }
   CheckFlagUnchanged("--replicas", options.replica_count, servers.size() - 1);
+  CheckFlagUnchanged("--etcd-members", options.etcd_member_count, config.ListProcesses(ProcessKind::kEtcd).size());
   CheckFlagUnchanged("--base-port", options.base_port, servers.front()->service_port);
   CheckFlagUnchanged("--segments", options.initial_segment_count, config.initial_segment_count);
   if (options.segment_size) {

@@ -16,6 +16,7 @@ struct LocalUpOptions {
   std::optional<bool> has_log_nodes;
   std::optional<size_t> replica_count;
   std::optional<size_t> proxy_count;
+  std::optional<size_t> etcd_member_count;
   std::optional<std::string> segment_size;
   std::optional<uint32_t> initial_segment_count;
   std::optional<std::string> cache_size;

@@ -12,7 +12,7 @@ import tomllib
 
 import psycopg
 
-from integration.harness.cluster_directory import ClusterDirectory
+from integration.harness.cluster_directory import ClusterDirectory, create_data_directory
 
 from .script import get_binary
 
@@ -38,7 +38,7 @@ class DeployedCluster(ClusterDirectory):
     """As a context manager, it is killed and deleted on exit."""
 
     def __init__(self):
-        self.root_directory = tempfile.mkdtemp(prefix="hexad_case_", dir="/var/tmp")
+        self.root_directory = create_data_directory("hexad_case_")
         # Each process has its own RUNTIME_DIRECTORY below this one, as under the systemd units.
         self.marker_directory = tempfile.mkdtemp(prefix="hexad_case_", dir="/dev/shm")
         self.uses_runtime_directory = True

@@ -3,13 +3,12 @@ import contextlib
 import os
 import shutil
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 
 import psycopg
 
-from integration.harness.cluster_directory import ClusterDirectory
+from integration.harness.cluster_directory import ClusterDirectory, create_data_directory, get_etcd_flags
 
 from .script import get_binary, print_log
 
@@ -27,8 +26,7 @@ class LocalCluster(ClusterDirectory):
     """
 
     def __init__(self, up_arguments=(), binary=None):
-        parent_directory = os.environ.get("DATA_DIRECTORY", "/var/tmp")
-        super().__init__(tempfile.mkdtemp(prefix="hexad_case_", dir=parent_directory), binary or get_binary())
+        super().__init__(create_data_directory("hexad_case_"), binary or get_binary())
         self.up_arguments = list(up_arguments)
         self.dsn = None
         self.extra_processes = []
@@ -47,7 +45,7 @@ class LocalCluster(ClusterDirectory):
         self.destroy_cluster()
 
     def bring_up(self):
-        self.run_command("local", "up", *self.up_arguments)
+        self.run_command("local", "up", *self.up_arguments, *format_up_arguments(**get_etcd_flags()))
         self.dsn = self.format_dsn()
 
     def destroy_cluster(self):

@@ -36,6 +36,7 @@ class Cluster(ClusterDirectory):
         super().__init__(directory, binary)
         self.flags = DEFAULT_FLAGS | flags
         self.settings = DEFAULT_SETTINGS | (settings or {})
+        self.log_directory = self.directory.with_name(self.directory.name + "-logs")
         self.allowed_log_patterns: list[str] = []
         self.expected_names: set[str] = set()
         self.last_change_time = time.monotonic()
@@ -195,7 +196,7 @@ class Cluster(ClusterDirectory):
                 assert is_allowed or not FAILURE_PATTERN.search(line), f"{log_file.parent.name} logged: {line}"
 
     def destroy_cluster(self) -> None:
-        """Stops everything and deletes the data. Keeps the logs, in DIRECTORY-logs, and fails if they show a crash."""
+        """Stops everything and deletes the data. Keeps the logs, in log_directory, and fails if they show a crash."""
         if not self.directory.exists():
             return
         try:
@@ -203,5 +204,5 @@ class Cluster(ClusterDirectory):
             self.check_logs()
         finally:
             self.kill_local_cluster()
-            self.copy_logs(self.directory.with_name(self.directory.name + "-logs"))
+            self.copy_logs(self.log_directory)
             shutil.rmtree(self.directory)

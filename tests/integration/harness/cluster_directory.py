@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import tempfile
 import tomllib
 import urllib.request
 from pathlib import Path
@@ -17,6 +18,17 @@ PROCESS_KINDS = ("etcd", "storage", "controller", "server", "proxy")
 
 class SetupError(AssertionError):
     """A command that must succeed has failed, or the test did not reach the state that it checks."""
+
+
+def create_data_directory(prefix: str) -> str:
+    """Creates a temporary directory in DATA_DIRECTORY, which tests/conftest.py points at a tmpfs, or in /var/tmp."""
+    return tempfile.mkdtemp(prefix=prefix, dir=os.environ.get("DATA_DIRECTORY", "/var/tmp"))
+
+
+def get_etcd_flags() -> dict[str, int]:
+    """Returns the flag of `hexad local up` for HEXAD_TEST_ETCD_MEMBERS. Earlier releases lack it, and have nine."""
+    member_count = int(os.environ.get("HEXAD_TEST_ETCD_MEMBERS", "9"))
+    return {} if member_count == 9 else {"etcd_members": member_count}
 
 
 def run_hexad(*arguments: object, check: bool = True, input_text: str = "", timeout_s: float = 600,

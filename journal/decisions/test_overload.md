@@ -1,0 +1,37 @@
+# Tests on a machine that is slower than ours
+
+A run that passed here (pytest 814 s, 18 workers) failed on a slower machine (988 s). A PostgreSQL standby did not start
+in 60 s, and `quorum/snapshot_blocks_urgent_repair` took 6 s to load 16 MiB. [The earlier schedule](test_time.md) counted
+workers, not what their tests use.
+
+## What saturates
+
+The processes of one run were sampled every 2 s, with `/proc/pressure` and `/proc/diskstats`, on 32 cores. Other builds
+began after two minutes, so the sample covers only the start of the queue.
+
+| Period | Idle cores | CPU pressure | I/O pressure | Flushes/s | Time of a write in the device |
+|---|---|---|---|---|---|
+| 18 workers alone | 1.2 to 2.5 | 75 to 83% | 10 to 16% | 3,500 to 4,200 | 0.4 ms |
+| With compilers on the remaining cores | 0 | 72% | 73% | 80 | 0.8 ms |
+
+- CPU saturates first. etcd and its supervisors used 53% of the tests' CPU time. Memory had no pressure.
+- With the compilers, the tests got 15 cores instead of 24. The load average rose to 1,300, the flush rate fell 50-fold
+  although the device stayed fast, and nine tests failed, most with a lost writer. A standby syncs each of its files in turn, which would
+  explain its timeout; that was not reproduced.
+- With too little CPU, clusters on a tmpfs also lost their writers. So a tmpfs alone is no fix.
+- A wrong guess: that each daemon has a scheduler autogroup of its own. They stay in pytest's session, so a whole run
+  gets the share of one other shell's build.
+- A promise check uses 2.2 to 3.4 cores, and the six of them started together with the twelve next longest tests.
+
+## Options
+
+| Option | Measured | Outcome |
+|---|---|---|
+| Three etcd members instead of nine | An idle cluster uses 0.45 cores instead of 1.06, preallocates 370 MiB instead of 1,100, and starts in 1.7 s instead of 2.8 | Chosen for tests whose source names neither etcd nor a site as a target, so the faults that etcd sees are unchanged |
+| An argument in each test for that | | Rejected: a forgotten one would silently weaken a test. The source's text errs toward nine |
+| A tmpfs | Removes 120 fsyncs/s and 1.4 MB/s for each idle cluster. etcd's CPU time falls only from 0.90 to 0.77 to 0.84 cores | Chosen, except where the disk is the subject |
+| A budget of cores, in the queue's order | | Chosen, at 80% of the machine. The wait for idle cores stays, for machines on which the weights are too low |
+| Durations in the user's cache | A fresh machine has none, and an overloaded run records three times the usual | Replaced by a file in the repository |
+| A timer slack of 1 ms for etcd | Go's monitor thread causes most wake-ups. They fall from 14,800/s to 8,000, and nine members from 0.84 cores to 0.65 | Not built: it may delay etcd's commits, which was not measured |
+| Fewer linearizable reads | An idle cluster sends etcd about 150 a second, and each can cost a round of heartbeats to eight followers | Not built: they detect stalls and revocations, so their periods are promises |
+| Real-time priority for the tests | No timeouts beside compilers, but nine workers used 20 cores instead of about 8 | Rejected |

@@ -1,0 +1,1 @@
+"""Decides when and where each test on real processes runs. See journal/decisions/test_time.md."""
