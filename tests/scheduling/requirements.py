@@ -14,8 +14,9 @@ IMPORT_PATTERN = re.compile(r"^(?:from|import) (\w+)", re.MULTILINE)
 DISK_PATTERN = re.compile(r"^tests/promises/|test_case\[disks/|test_(crash_recovery|write_path|upgrade)\.py")
 # These start first.
 HEAVY_PATTERN = re.compile(r"test_promises_hold_under_faults|test_bundle_measures|test_scenario_reports")
-# These must move hundreds of MiB within a wall-clock limit, so they run only while no heavy test does.
-TIMED_PATTERN = re.compile(r"blocks_urgent_repair|silent_replica|fill_disks_behind|during_catch_up")
+# These must move tens or hundreds of MiB within a wall-clock limit, so they run only while no heavy test does.
+TIMED_PATTERN = re.compile(r"blocks_urgent_repair|silent_replica|fill_disks_behind|during_catch_up|"
+                           r"old_snapshot_stalls|each_reused_page|oversized_commit_ignores|waits_for_cache_without")
 
 HEAVY_CORE_COUNT = 3.0
 CLUSTER_CORE_COUNT = 0.7

@@ -5,11 +5,12 @@ import json
 import logging
 import os
 import subprocess
-import tomllib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from harness.cluster_directory import ClusterDirectory
 
 from .workload import CheckAborted, wait_until
 
@@ -38,27 +39,26 @@ def list_tasks(process_id: int) -> list[Path]:
     return tasks + [task for child_id in child_ids for task in list_tasks(child_id)]
 
 
-class Cluster:
+class Cluster(ClusterDirectory):
     def __init__(self, binary: Path, directory: Path, time_scale: float) -> None:
-        self.directory = directory
+        super().__init__(directory, binary)
         self.processes: dict[str, Process] = {}
         self.namespaces: dict[str, str] = {}  # By site.
         self.environments: dict[str, dict[str, str]] = {}  # Additional variables for a process's next starts.
         self.corrupted_nodes: set[str] = set()  # They may exit at any time, and refuse their directories.
         self.pause_ids: dict[str, int] = {}  # By paused process. An id lasts until the process is resumed or ends.
         self.unexpected_exits: list[str] = []
-        self._binary = binary
         self._command_timeout = 120 * time_scale
         self._started: set[str] = set()
         self._may_exit: set[str] = set()
         self._pause_counter = itertools.count()
         self._start_commands: list[subprocess.Popen[bytes]] = []
 
-    def run_command(self, *arguments: str) -> tuple[bool, str]:
+    def try_command(self, *arguments: str) -> tuple[bool, str]:
         """Returns whether the `hexad` command succeeded, and its output, with its error output if it failed."""
         try:
             result = subprocess.run(
-                [self._binary, *arguments, "--dir", self.directory],
+                [self.binary, *arguments, "--dir", self.directory],
                 capture_output=True,
                 text=True,
                 errors="replace",
@@ -72,7 +72,7 @@ class Cluster:
         return (True, result.stdout) if result.returncode == 0 else (False, result.stdout + result.stderr)
 
     def require_command(self, *arguments: str) -> str:
-        is_successful, output = self.run_command(*arguments)
+        is_successful, output = self.try_command(*arguments)
         if not is_successful:
             raise CheckAborted(f"hexad {' '.join(arguments)} failed: {output}")
         return output
@@ -80,7 +80,7 @@ class Cluster:
     def spawn_command(self, *arguments: str, environment: dict[str, str] | None = None) -> subprocess.Popen[bytes]:
         with (self.directory.parent / "commands.log").open("a") as log:
             return subprocess.Popen(
-                [self._binary, *arguments, "--dir", self.directory],
+                [self.binary, *arguments, "--dir", self.directory],
                 stdout=log,
                 stderr=log,
                 env=SANITIZER_ENVIRONMENT | os.environ | (environment or {}),
@@ -90,7 +90,7 @@ class Cluster:
         flags = flags + [f"--proxies={len(SITES)}"] * uses_proxies
         logging.info("hexad local up %s", " ".join(flags))
         self.require_command("local", "up", *flags)
-        cluster_file = tomllib.loads((self.directory / "cluster.toml").read_text())
+        cluster_file = self.read_config()
         for kind in ("storage", "server", "controller", "etcd") + ("proxy",) * uses_proxies:
             for table in cluster_file[kind]:
                 name, host = table["name"], table.get("host", "127.0.0.1")
@@ -99,7 +99,7 @@ class Cluster:
         self._started = set(self.processes)
         if "--netns" in flags:
             for site in SITES:
-                process_id = self._find_process_id(self.select_names("storage", site)[0])
+                process_id = self.get_pid(self.select_names("storage", site)[0])
                 name = subprocess.check_output(["ip", "netns", "identify", str(process_id)], text=True).strip()
                 if not name:
                     raise CheckAborted(f"process {process_id} of site {site} is in no named network namespace")
@@ -111,8 +111,8 @@ class Cluster:
         for command in self._start_commands:
             command.kill()
             command.wait()
-        self.run_command("local", "resume", "all")
-        self.run_command("local", "down")
+        self.try_command("local", "resume", "all")
+        self.try_command("local", "down")
 
     def select_names(self, kind: str | None = None, site: str | None = None) -> list[str]:
         return [
@@ -136,7 +136,7 @@ class Cluster:
 
     def list_connected_ports(self, name: str, peer_ports: set[int]) -> list[int]:
         """Returns the local ports of the process's connections to `peer_ports`."""
-        directory = Path(f"/proc/{self._find_process_id(name)}")
+        directory = Path(f"/proc/{self.get_pid(name)}")
         try:
             rows = [line.split() for line in (directory / "net/tcp").read_text().splitlines()[1:]]
             socket_names = {Path(os.path.realpath(path)).name for path in (directory / "fd").iterdir()}
@@ -150,7 +150,7 @@ class Cluster:
         return status
 
     def is_running(self, name: str) -> bool:
-        return self._find_process_id(name) is not None
+        return self.get_pid(name) is not None
 
     @contextmanager
     def allow_exit(self, names: list[str]) -> Iterator[None]:
@@ -174,7 +174,7 @@ class Cluster:
         if action not in ("pause", "resume"):
             self._started.difference_update(targets)
         command = ["kill", "--power-loss"] if action == "cut_power" else [action]
-        is_successful, output = self.run_command("local", *command, *targets)
+        is_successful, output = self.try_command("local", *command, *targets)
         if not is_successful:
             logging.warning("%s failed: %s", action, output)
 
@@ -182,7 +182,7 @@ class Cluster:
         """After a pause, a thread still completes its system call, which may create or delete a file."""
 
         def is_stopped() -> bool:
-            if (process_id := self._find_process_id(name)) is None:
+            if (process_id := self.get_pid(name)) is None:
                 return True
             try:
                 return all(read_stat_fields(task)[0] in "TZ" for task in list_tasks(process_id))
@@ -221,7 +221,7 @@ class Cluster:
     def _detect_exits(self) -> None:
         for name in [name for name in self._started if not self.is_running(name)]:
             self._started.remove(name)
-            last_lines = (self.directory / name / "log").read_text(errors="replace").splitlines()[-3:]
+            last_lines = self.read_log(name).splitlines()[-3:]
             logging.warning("%s has exited: %s", name, last_lines)
             if name not in self._may_exit | self.corrupted_nodes:
                 self.unexpected_exits.append(f"{name}: {last_lines}")
@@ -234,18 +234,8 @@ class Cluster:
             return []
 
     def _is_exiting(self, name: str) -> bool:
-        process_id = self._find_process_id(name)
+        process_id = self.get_pid(name)
         try:
             return process_id is not None and read_stat_fields(Path(f"/proc/{process_id}"))[0] == "Z"
         except (FileNotFoundError, ProcessLookupError):
             return False
-
-    def _find_process_id(self, name: str) -> int | None:
-        try:
-            process_id, start_time = self._read_pid_file(name)
-            fields = read_stat_fields(Path(f"/proc/{process_id}"))
-        except (FileNotFoundError, ProcessLookupError, ValueError):
-            return None
-        # The main thread is a zombie while other threads exit, and `hexad local start` does nothing until they have.
-        has_exited = fields[0] == "Z" and fields[17] == "1"
-        return int(process_id) if not has_exited and fields[19] == start_time else None

@@ -83,7 +83,7 @@ class Operator:
 
     def cancel_drain(self, node: str) -> None:
         wait_until(
-            lambda: self.cluster.run_command("node", "drain", node, "--cancel")[0],
+            lambda: self.cluster.try_command("node", "drain", node, "--cancel")[0],
             self._repair_timeout,
             f"the drain of {node} is cancelled",
         )
@@ -92,7 +92,7 @@ class Operator:
         """Repeats the command until enough of the processes that must hear it have started."""
         logging.info("declare %s lost", target)
         wait_until(
-            lambda: self.cluster.run_command("node", "declare-lost", target)[0],
+            lambda: self.cluster.try_command("node", "declare-lost", target)[0],
             self._repair_timeout,
             f"{target} is declared lost",
         )
@@ -116,7 +116,7 @@ class Operator:
 
         def try_verify() -> bool:
             self.wait_for_health()
-            is_successful, output = self.cluster.run_command("verify")
+            is_successful, output = self.cluster.try_command("verify")
             logging.info("hexad verify: %s", output.strip())
             if "cannot complete the verification" in output or "no server is the writer" in output:
                 return False
