@@ -48,16 +48,16 @@ class FencedCopies {
   [[nodiscard]] const RoutePointer& GetLogRoute() const { return log_route_; }
   [[nodiscard]] const NodeSurvey<pb::FenceReply>& GetFences() const { return fences_; }
 
-  // Includes the log segment if the last opened epoch uses it.
-  absl::Status FenceReadQuorums();
+  // Includes the log segment if the last opened epoch uses it. FenceRequest describes the parameters.
+  absl::Status FenceReadQuorums(uint64_t fence_number, std::optional<Lsn> storage_limit = std::nullopt);
   // Suspends until more fence replies have arrived. Returns false if none is pending.
   bool CollectFences();
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums, which
   // the observer does not see.
   bool HasFencedEveryCopy();
-  // True if the nodes of a write quorum of the log segment answer, also before they have created their copies.
-  // Suspends.
-  [[nodiscard]] bool ReachesLogWriteQuorum() const;
+  // True if the nodes of both a write quorum and a read quorum of the log segment answer, also before they have created
+  // their copies. Suspends.
+  [[nodiscard]] bool ReachesLogQuorums() const;
 
   [[nodiscard]] Source FindSource(const Route& route, bool uses_log_only_copies = true) const;
   // Passes each source's chunks above `get_read_lsn(segment)` to `add_chunk`, in order.
