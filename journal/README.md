@@ -32,6 +32,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
+- [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
@@ -58,6 +59,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A pg_catalog that is generated from the schema](decisions/system_catalog.md)
 - [Reacting to a fault at 600 nodes](decisions/storms.md)
 - [The time that scripts/test takes](decisions/test_time.md)
+- [Tests on a machine that is slower than ours](decisions/test_overload.md)
 - [A torn log, diverged copies and foreign engines](decisions/torn_log.md)
 - [Verifying a volume under load](decisions/verification_under_load.md)
 - [WAL latency and a node's background work](decisions/wal_latency.md)
@@ -258,6 +260,10 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
 - [`DATE $1` was accepted](bugs/typed_parameter_syntax_is_accepted.md)
 - [Eight rare statements differed from PostgreSQL](bugs/unlisted_sql_differences.md)
+- [Names resolved differently than in PostgreSQL](bugs/name_resolution_differences.md)
+- [Floats had no -0](bugs/float_has_no_negative_zero.md)
+- [Of two violated foreign keys, the error named another than PostgreSQL](bugs/foreign_key_error_names_other_constraint.md)
+- [The scale of an indexed min or max is not a bug](bugs/minimum_of_equal_numerics.md)
 - [Other tables' schema changes hung a large statement and its thread](bugs/unrelated_schema_changes_hang_large_statement.md)
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
