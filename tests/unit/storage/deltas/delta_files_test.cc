@@ -193,7 +193,7 @@ TEST_F(DeltaFilesTest, FenceReportsTheDeltaEndAndHeldRedoStaysInTheWalWithoutAWr
     *request.mutable_volume_epoch() = GetVolumeEpoch();
     const pb::FenceReply reply = Call<pb::FenceReply>(0, request).value();
     EXPECT_GT(reply.durable_lsn(), delta_end.GetValue());
-    EXPECT_EQ(reply.min_read_point(), delta_end.GetValue());
+    EXPECT_EQ(reply.delta_end_lsn(), delta_end.GetValue());
   });
 }
 
