@@ -32,6 +32,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
+- [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
@@ -58,6 +59,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A pg_catalog that is generated from the schema](decisions/system_catalog.md)
 - [Reacting to a fault at 600 nodes](decisions/storms.md)
 - [The time that scripts/test takes](decisions/test_time.md)
+- [Tests on a machine that is slower than ours](decisions/test_overload.md)
 - [A torn log, diverged copies and foreign engines](decisions/torn_log.md)
 - [Verifying a volume under load](decisions/verification_under_load.md)
 - [WAL latency and a node's background work](decisions/wal_latency.md)
@@ -311,6 +313,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)
+- [An accepted loss of commits could cut a transaction at the end of a delta file](bugs/accepted_cut_at_delta_end.md)
+- [Hedged reads of a slow etcd caused a storm of TLS handshakes](bugs/etcd_hedges_cause_handshake_storm.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/cuts.h"
 #include "protocol/log_segment.h"
@@ -30,11 +31,14 @@ struct RecoveryContext {
   // From the highest VDL. The last opened epoch's commit path determines which of the two is used.
   TailAnalysis tail;
   LogTail log_tail;
-  // The highest that a node has reported. No cut can lie below it (I5).
+  // The highest minimum read point or delta end that a node has reported. No cut can lie below it (I5).
   Lsn min_read_point;
+  // The reported VDLs and minimum read points, across any cut that they end at.
+  std::set<Lsn> transaction_ends;
   // From there. It is read only if the log is incomplete.
   TailAnalysis prefix{Lsn()};
   TailReadPolicy read_policy;
+  uint64_t fence_count = 0;
 };
 
 // A prefix of the log that an attempt could open.
@@ -62,7 +66,7 @@ class RecoveryAttempt {
                 [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); }) {}
 
   absl::StatusOr<RecoveredLog> Run() {
-    HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums());
+    HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums(++context_.fence_count));
     // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
     absl::StatusOr<KeptLog> kept;
     while (absl::IsDataLoss((kept = ReadCompleteLog()).status())) {
@@ -84,8 +88,12 @@ class RecoveryAttempt {
     context_.tail.RaiseDurableLsn(durable_lsn);
     // A node that missed an accepted loss of commits has a void one.
     if (!IsVoid(volume_epoch_, durable_lsn)) context_.log_tail.RaiseStartLsn(durable_lsn);
-    context_.min_read_point =
-        std::max(context_.min_read_point, ClampToCuts(volume_epoch_, Lsn::FromValue(reply.min_read_point())));
+    const Lsn min_read_point = Lsn::FromValue(reply.min_read_point());
+    const Lsn stored_lsn = std::max(min_read_point, Lsn::FromValue(reply.delta_end_lsn()));
+    context_.min_read_point = std::max(context_.min_read_point, ClampToCuts(volume_epoch_, stored_lsn));
+    for (const Lsn lsn : {durable_lsn, min_read_point}) {
+      context_.transaction_ends.insert(CrossCuts(volume_epoch_, ClampToCuts(volume_epoch_, lsn)));
+    }
   }
 
   // Every transaction up to here is known to have been committed.
@@ -178,6 +186,11 @@ class RecoveryAttempt {
     HEXAD_ASSIGN_OR_RETURN(KeptLog kept, ReadDataTails(context_.prefix, /*uses_log_only_copies=*/false));
     // That batch may begin within a transaction.
     if (kept.cut < min_read_point) return absl::DataLossError("the log ends below the minimum read point");
+    // A delta file may end within a transaction, and the analysis has seen no record up to its start.
+    if (kept.cut == kept.durable_lsn && kept.cut.GetCounter() != 0 && !context_.transaction_ends.contains(kept.cut)) {
+      RecordProbe("recovery.delta_end_without_transaction_end");
+      return absl::DataLossError("the log ends with a delta file, which may end within a transaction");
+    }
     // No VDL proves a write quorum any longer.
     kept.durable_lsn = Lsn();
     return kept;
@@ -200,7 +213,7 @@ class RecoveryAttempt {
     if (!HasConsent(loss)) return cause;
 
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
-    HEXAD_RETURN_IF_ERROR(CheckPagesAreBelow(kept->cut));
+    HEXAD_RETURN_IF_ERROR(LimitStorage(kept->cut));
     RecordProbe("recovery.accepted_data_loss");
     spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
     RecoveredLog log = OpenLog(*std::move(kept));
@@ -208,12 +221,12 @@ class RecoveryAttempt {
     return log;
   }
 
-  // The attempt has waited for the missing nodes, so its replies may be seconds old. If one has returned meanwhile, its
-  // peers have adopted its minimum read point and are fetching its pages, and a cut below those would fail them all.
-  absl::Status CheckPagesAreBelow(Lsn cut) {
+  // A missing node may return at any time. Its peers would fetch its pages, and a cut below those would fail them all.
+  // After OK, a read quorum of every segment has nothing stored above `cut`, and keeps it so until the next fence.
+  absl::Status LimitStorage(Lsn cut) {
     FencedCopies copies(state_, volume_epoch_, context_.monitor, context_.read_policy,
                         [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); });
-    HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums());
+    HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums(++context_.fence_count, cut));
     if (context_.min_read_point <= cut) return absl::OkStatus();
     RecordProbe("recovery.missing_disk_returned");
     return MakeError(absl::StatusCode::kUnavailable, "a node with pages beyond LSN {} has returned", cut);
