@@ -17,7 +17,7 @@ A key's lock takes about 600 bytes, so after 1,000 a transaction locks the whole
 A referencing table names the other by OID, and the referenced index only has a flag. So a rename changes one entry. The price is that checks
 use the whole catalog, which is decoded once after each schema change.
 
-**Open.** A statement that checks a foreign key does not defer its row locks, and its check is not prefetched. Both matter for a pipelined
+**Open.** A statement that checks a foreign key defers its row locks only [with `hexad.defer_locks`](deferred_locks.md), and its check is not prefetched. Both matter for a pipelined
 ledger whose entries refer to accounts.
 
 Checks run [in PostgreSQL's order](../bugs/foreign_key_error_names_other_constraint.md).

@@ -164,6 +164,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadSize("cache_size", process.server.engine.cache_bytes, kMebibyte);
   table.ReadSize("work_memory", process.server.database.work_memory_bytes, kMebibyte);
   table.ReadSize("total_work_memory", process.server.database.total_work_memory_bytes, kMebibyte);
+  table.ReadBoolean("defer_locks", process.server.database.defers_locks);
   table.ReadSize("total_transaction_memory", process.server.engine.total_transaction_bytes, kMebibyte);
   table.ReadSize("total_input_memory", frontend.total_input_bytes, kMebibyte);
 

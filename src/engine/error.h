@@ -24,6 +24,12 @@ class Error : public std::runtime_error {
     detail += sentence;
   }
 
+  // True for exhausted resources, cancellations, timeouts and system errors, which any statement may meet.
+  [[nodiscard]] bool IsIndependentOfData() const {
+    const std::string_view code = sql_state;
+    return code.starts_with("53") || code.starts_with("57") || code.starts_with("58");
+  }
+
   const char* sql_state;
   // Optional fields of the ErrorResponse message.
   std::string detail;

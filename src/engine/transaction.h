@@ -206,8 +206,9 @@ class Transaction {
   virtual bool HasWritten(TreeId tree, std::string_view key) = 0;
 
   // Deferred locking shortens lock holds: statements first run without locks, and only those whose rows have changed
-  // meanwhile run again under them. The caller reveals no result before that, and runs no other statement in between.
-  // Deferred statements are kReadCommitted, have no lock timeout, and read only through the methods that lock.
+  // meanwhile run again under them. The caller reveals no row before that, and runs no other statement in between.
+  // Deferred statements are kReadCommitted, have no lock timeout, and write nothing that depends on an unlocked
+  // Get or Scan.
   // One that finds a key present locks no other. They throw 40001 if they lock a key twice or read a large value. After
   // any error, the caller calls UndoDeferredStatements.
   //
@@ -218,6 +219,9 @@ class Transaction {
   virtual void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) = 0;
   // Rolls back to before the first deferred statement. The transaction defers no more statements.
   virtual void UndoDeferredStatements() = 0;
+
+  // Whether another session has queued for one of the transaction's row locks.
+  [[nodiscard]] virtual bool IsBlockingOthers() const = 0;
 
   // Held until the transaction ends, with deadlock detection. An uncontended kRead or kShared lock touches no shared
   // cache line. On a replica it does nothing: snapshots keep dropped trees readable. After either exclusive mode, the

@@ -22,6 +22,7 @@ struct SessionFrame {
     kCredit,     // Either way. The payload is a varint: the bytes read since the previous credit.
     kClose,      // Either way. Its sender ignores the session's later frames.
     kHeartbeat,  // Either way, for no session.
+    kUrgent,     // From the server. Other sessions wait for this one, so its next request is not delayed.
   };
 
   uint64_t session_id = 0;

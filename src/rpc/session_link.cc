@@ -16,6 +16,13 @@ namespace {
 // link's sessions travel as one convoy, and the server, the proxy and the clients take turns instead of overlapping.
 constexpr size_t kFramesPerYield = 32;
 
+// Keeps the loop polling, because waking it would take longer than an urgent request does.
+void ExpectUrgentInput() {
+  const TimePoint now = GetTime();
+  DelayPollingUntil(now);
+  ExpectWork(now);
+}
+
 }  // namespace
 
 absl::Status SessionLink::Run() {
@@ -88,6 +95,10 @@ absl::Status SessionLink::HandleFrame(const SessionFrame& frame) {
     case SessionFrame::Kind::kClose:
       session.DetachFromLink();
       break;
+    case SessionFrame::Kind::kUrgent:
+      session.is_urgent_ = true;
+      ExpectUrgentInput();
+      break;
     case SessionFrame::Kind::kOpen:
     case SessionFrame::Kind::kHeartbeat:
       break;
@@ -144,6 +155,11 @@ void SessionLink::QueueFrame(const SessionFrame& frame) {
   }
 }
 
+void SessionLink::ExpediteBatch() {
+  is_batch_urgent_ = true;
+  if (std::exchange(awaited_bytes_, SIZE_MAX) != SIZE_MAX) sender_event_.Notify();
+}
+
 void SessionLink::SendBatches() {
   while (true) {
     WaitForBatch();
@@ -155,7 +171,11 @@ void SessionLink::SendBatches() {
     sessions_awaiting_turn_.clear();
     const TimePoint now = GetTime();
     pacer_.RecordSend(now);
-    if (options_.delays_polling && pacer_.GetNextSendTime() > now) DelayPollingUntil(pacer_.GetNextSendTime());
+    if (std::exchange(is_batch_urgent_, false)) {
+      ExpectUrgentInput();
+    } else if (options_.delays_polling && pacer_.GetNextSendTime() > now) {
+      DelayPollingUntil(pacer_.GetNextSendTime());
+    }
     counters_.frame_count += std::exchange(batch_frame_count_, 0);
     ++counters_.write_count;
     // The receiving fiber then ends the link.
@@ -165,7 +185,7 @@ void SessionLink::SendBatches() {
 
 void SessionLink::WaitForBatch() {
   const auto wait_for_bytes = [this](size_t queued_bytes, TimePoint deadline) {
-    while (channel_.GetQueuedBytes() < queued_bytes && !has_ended_) {
+    while (channel_.GetQueuedBytes() < queued_bytes && !has_ended_ && !is_batch_urgent_) {
       awaited_bytes_ = queued_bytes;
       if (!sender_event_.Wait(deadline)) break;
     }

@@ -73,6 +73,8 @@ class SessionLink {
   std::unique_ptr<SessionStream> AddSession(uint64_t id, const pb::ProxiedClient& client);
   void RemoveSession(uint64_t id);
   void QueueFrame(const SessionFrame& frame);
+  // Sends the queued frames without waiting for the pacer.
+  void ExpediteBatch();
   void SendBatches();
   void WaitForBatch();
 
@@ -90,6 +92,7 @@ class SessionLink {
   // Identifies the frames that are being queued.
   uint64_t batch_number_ = 1;
   uint64_t batch_frame_count_ = 0;
+  bool is_batch_urgent_ = false;
   std::vector<uint64_t> sessions_awaiting_turn_;
   // The sender waits for this many queued bytes.
   size_t awaited_bytes_ = SIZE_MAX;

@@ -107,8 +107,15 @@ size_t SessionStream::ComputeSendLimit() {
   return std::min(send_window_bytes_, kSessionTurnBytes - batch_bytes_);
 }
 
+void SessionStream::MarkUrgent() {
+  if (link_ == nullptr) return;
+  is_urgent_ = true;
+  link_->QueueFrame({id_, SessionFrame::Kind::kUrgent, {}});
+}
+
 void SessionStream::QueueData(std::string_view data) {
   link_->pacer_.RecordActivity(activity_period_);
+  if (std::exchange(is_urgent_, false)) link_->ExpediteBatch();
   link_->QueueFrame({id_, SessionFrame::Kind::kData, data});
   send_window_bytes_ -= data.size();
   batch_bytes_ += data.size();

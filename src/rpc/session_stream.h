@@ -28,6 +28,8 @@ class SessionStream final : public Stream, public InputOffsets {
   absl::Status Write(std::string_view data, TimePoint deadline) override;
   // Queues all of `data` and returns true, unless that would suspend or fail. No Write may be pending.
   bool TryWrite(std::string_view data);
+  // For a server. The next data in each direction bypasses the pacing of the link.
+  void MarkUrgent();
   void Close() override;
   absl::StatusOr<std::string> AcceptTls(TimePoint deadline) override;
   [[nodiscard]] bool IsClosedByPeer() const override { return link_ == nullptr; }
@@ -70,6 +72,7 @@ class SessionStream final : public Stream, public InputOffsets {
   uint64_t last_read_offset_ = 0;
   uint64_t next_read_offset_ = 0;
   Event readable_;
+  bool is_urgent_ = false;
 
   // Other threads use `link_input_` under this mutex.
   mutable std::mutex link_input_mutex_;

@@ -250,6 +250,7 @@ void ClientChannel::SendReadyForQuery() {
   // Outside a block, this message acknowledges the commit of an implicit transaction.
   std::string& output = status == sql::TransactionStatus::kIdle ? GetHeldOutput() : output_.GetBuffer();
   MessageWriter(BackendMessage::kReadyForQuery, output).AddInteger(static_cast<char>(status));
+  if (session_->IsBlockingOthers()) output_.MarkUrgent();
   Flush();
   if (status == sql::TransactionStatus::kIdle) output_.WaitForSpace(options_.max_buffered_output_bytes / 4);
 }

@@ -7,6 +7,7 @@
 #include "engine/sql_state.h"
 #include "rpc/session_stream.h"
 #include "runtime/fiber.h"
+#include "runtime/polling_hints.h"
 #include "runtime/probe.h"
 #include "server/commit_releaser.h"
 #include "server/message_writer.h"
@@ -34,6 +35,11 @@ void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
     if (!barrier.needs_leadership && !engine_.IsSatisfied(barrier) && releaser_->TryAddQueue(*this)) return;
   }
   sender_event_.Notify();
+}
+
+void OutputQueue::MarkUrgent() {
+  ExpectWork(GetTime());
+  if (proxied_stream_ != nullptr) proxied_stream_->MarkUrgent();
 }
 
 void OutputQueue::HandleRelease() {

@@ -62,6 +62,9 @@ class OutputQueue
 
   // Lets all bytes appended so far be sent once `barrier` and every earlier barrier are satisfied.
   void Seal(const engine::OutputBarrier& barrier);
+  // Other sessions wait for the client's next request, so neither it nor the next output waits for a batch or a
+  // wake-up.
+  void MarkUrgent();
 
   // Unless sealed output is pending, sends a message that means nothing to the client. A closed socket answers it with
   // a reset.

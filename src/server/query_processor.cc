@@ -6,7 +6,6 @@
 
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
-#include "runtime/probe.h"
 #include "server/parameters.h"
 #include "sql/parser/query_shape.h"
 
@@ -49,18 +48,12 @@ bool MayEndRequest(FrontendMessage type) {
          type == FrontendMessage::kCopyDone || type == FrontendMessage::kCopyFail;
 }
 
-// True for exhausted resources, cancellations, timeouts and system errors, which any statement may meet.
-bool IsIndependentOfData(const engine::Error& error) {
-  const std::string_view code = error.sql_state;
-  return code.starts_with("53") || code.starts_with("57") || code.starts_with("58");
-}
-
 bool IsForUnnamedPortal(const Message& bind) { return bind.payload.starts_with('\0'); }
 
 // True for the errors after which applications or drivers send the same request again.
 bool InvitesRetry(const engine::Error& error) {
   const std::string_view code = error.sql_state;
-  return code.starts_with("40") || (IsIndependentOfData(error) && code != sql_state::kQueryCanceled) ||
+  return code.starts_with("40") || (error.IsIndependentOfData() && code != sql_state::kQueryCanceled) ||
          code == sql_state::kLockNotAvailable || code == sql_state::kSnapshotTooOld ||
          code == sql_state::kInvalidSqlStatementName || !error.routine_name.empty();
 }
@@ -87,7 +80,10 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
         channel_.WaitForInput();
         if (should_pause()) return;
       }
-      if ((bind_checkpoint_ || !deferred_binds_.empty()) && !IsNextMessageRewindable()) FinishDeferredStatements();
+      if ((bind_checkpoint_ || has_deferred_statements_) && !IsNextMessageRewindable()) {
+        if (has_deferred_statements_ && session_.TryKeepLocksDeferred()) has_deferred_statements_ = false;
+        FinishDeferredStatements();
+      }
       const Message message = channel_.ReceiveMessage();
       type = message.type;
       if (type == FrontendMessage::kSync) is_skipping_to_sync_ = false;
@@ -97,7 +93,7 @@ void QueryProcessor::ProcessMessages(absl::FunctionRef<bool()> should_pause) {
         DispatchMessage(message);
       }
     } catch (const engine::Error& error) {
-      if (!UndoDeferredStatements() || IsIndependentOfData(error)) ReportError(error, type);
+      if (!UndoDeferredStatements() || error.IsIndependentOfData()) ReportError(error, type);
     } catch (const std::exception& exception) {
       // The session's state is unknown after an exception that no layer throws on purpose.
       UndoDeferredStatements();
@@ -313,10 +309,9 @@ void QueryProcessor::HandleExecute(FieldReader& fields) {
   const BoundPortal& bound = FindPortal(name);
   const std::optional<ClientChannel::Checkpoint> checkpoint = std::exchange(bind_checkpoint_, std::nullopt);
   // A statement that is alone gains nothing.
-  const bool is_in_pipeline = prefetcher_.HasAnnouncedBinds() || !deferred_binds_.empty();
+  const bool is_in_pipeline = prefetcher_.HasAnnouncedBinds() || has_deferred_statements_;
   if (checkpoint && is_in_pipeline && name.empty() && session_.TryDefer(*bound.portal)) {
-    if (deferred_binds_.empty()) deferral_checkpoint_ = *checkpoint;
-    deferred_binds_.push_back(checkpoint->payload);
+    if (!std::exchange(has_deferred_statements_, true)) deferral_checkpoint_ = *checkpoint;
     channel_.AppendCommandComplete(*bound.statement, session_.ExecuteDeferred(*bound.portal));
     return;
   }
@@ -346,29 +341,18 @@ bool QueryProcessor::IsNextMessageRewindable() const {
 
 void QueryProcessor::FinishDeferredStatements() {
   bind_checkpoint_.reset();
-  if (deferred_binds_.empty()) return;
-  session_.AcquireDeferredLocks([this](size_t index) {
-    RecordProbe("server.deferred_statement_repeated");
-    FieldReader fields(deferred_binds_[index]);
-    fields.ReadString();
-    const std::string_view statement_name = fields.ReadString();
-    const StatementPointer& statement = FindStatement(statement_name);
-    session_.Bind(*retry_portal_, statement);
-    ReadParameters(fields, statement_name, statement->GetParameterTypes(),
-                   session_.GetValueContext(/*is_speculative=*/false), parameter_formats_,
-                   retry_portal_->GetParameters());
-    session_.ExecuteDeferred(*retry_portal_);
-  });
-  deferred_binds_.clear();
+  if (!has_deferred_statements_) return;
+  session_.AcquireDeferredLocks();
+  has_deferred_statements_ = false;
   // Outside a block, the statements' tags also wait for what has been observed just now.
   if (session_.GetTransactionStatus() == sql::TransactionStatus::kIdle) channel_.HoldForObservations();
 }
 
 bool QueryProcessor::UndoDeferredStatements() {
-  if (deferred_binds_.empty()) return false;
+  if (!has_deferred_statements_) return false;
   session_.UndoDeferredStatements();
   channel_.Rewind(deferral_checkpoint_);
-  deferred_binds_.clear();
+  has_deferred_statements_ = false;
   bind_checkpoint_.reset();
   prefetcher_.Reset();
   return true;

@@ -95,10 +95,8 @@ class QueryProcessor {
   std::optional<ClientChannel::Checkpoint> bind_checkpoint_;
   // Precedes the first deferred statement.
   ClientChannel::Checkpoint deferral_checkpoint_;
-  // The payloads of the deferred statements' Bind messages.
-  std::vector<std::string_view> deferred_binds_;
-  // For running a deferred statement again.
-  std::unique_ptr<sql::Portal> retry_portal_ = session_.CreatePortal();
+  // Their output is unflushed, and the session has yet to take their locks.
+  bool has_deferred_statements_ = false;
 };
 
 }  // namespace hexad::server

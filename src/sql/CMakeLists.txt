@@ -97,6 +97,7 @@ hexad_add_library(sql
     parser/query_shape.cc
     parser/syntax.cc
     row_codec.cc
+    session/deferred_statements.cc
     session/key_announcement.cc
     session/portal.cc
     session/postgres_settings.cc

@@ -147,12 +147,18 @@ class Session {
   // Null for none.
   virtual void SetPipeline(Pipeline* pipeline) = 0;
 
-  // Deferred locking, as in engine::Transaction. TryDefer returns true if the portal's next execution takes no locks.
-  // That, and the repetition of a stale statement, use ExecuteDeferred, which throws 40001 unless it writes one row.
-  virtual bool TryDefer(const Portal& portal) = 0;
+  // Deferred locking for a pipeline, whose caller holds back the results. If TryDefer returns true, ExecuteDeferred
+  // follows, which takes no row locks and throws 40001 unless it writes one row. AcquireDeferredLocks precedes any
+  // other execution, and the release of the results. After an error of any call since TryDefer, UndoDeferredStatements
+  // follows, and the caller executes the statements again.
+  virtual bool TryDefer(Portal& portal) = 0;
   virtual ExecutionResult ExecuteDeferred(Portal& portal) = 0;
-  virtual void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) = 0;
+  virtual void AcquireDeferredLocks() = 0;
+  // Replaces AcquireDeferredLocks if it returns true, as hexad.defer_locks allows. The session takes the locks later.
+  virtual bool TryKeepLocksDeferred() = 0;
   virtual void UndoDeferredStatements() = 0;
+  // Whether another session has waited for a row lock of the open transaction.
+  [[nodiscard]] virtual bool IsBlockingOthers() const = 0;
 
   // At Sync, and before the last tag of a simple query: commits the implicit transaction, if one is open.
   virtual void CommitImplicitTransaction() = 0;
@@ -208,6 +214,10 @@ struct DatabaseOptions {
   // For each session: the parse trees that it keeps for later queries of the same shape, and its named statements.
   size_t parse_cache_bytes = size_t{512} << 10;
   size_t max_prepared_statements = 10'000;
+  // The default of hexad.defer_locks. It keeps hot rows from being locked across round trips, which multiplies their
+  // rate. It is off because an UPDATE then no longer acts as a mutex, and its errors can come late. Turn it on for
+  // transactions that send blind writes one at a time. See journal/decisions/deferred_locks.md.
+  bool defers_locks = false;
 };
 
 std::unique_ptr<Database> CreateDatabase(Environment& environment, engine::Engine& engine,

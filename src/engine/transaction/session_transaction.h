@@ -66,6 +66,7 @@ class SessionTransaction final : public Transaction {
   bool TryDeferStatement() override;
   void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override;
   void UndoDeferredStatements() override;
+  [[nodiscard]] bool IsBlockingOthers() const override { return owner_.is_blocking.load(std::memory_order_relaxed); }
 
   void LockTree(TreeId tree, TreeLockMode mode) override;
   bool TryLockTree(TreeId tree, TreeLockMode mode) override;

@@ -92,8 +92,7 @@ bool TableWriter::CanChangeEntries(const Index& index) const {
 }
 
 bool TableWriter::CanDeferLocks() const {
-  const bool checks_foreign_keys = assignments_.empty() ? has_foreign_keys_ : affects_foreign_keys_;
-  return !can_change_key_ && !checks_foreign_keys &&
+  return !can_change_key_ && (assignments_.empty() || !affects_foreign_keys_) &&
          std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
          std::ranges::none_of(checks_, CallsVolatileFunction, &Check::condition) &&
          std::ranges::none_of(changed_indexes_,

@@ -53,7 +53,7 @@ class TableWriter {
   [[nodiscard]] bool CanChangeEntries(const Index& index) const;
   // Whether UpdateRow can touch any key but the row's.
   [[nodiscard]] bool CanChangeOtherKeys() const { return can_change_key_ || !changed_indexes_.empty(); }
-  // True if no expression is volatile, no foreign key is checked, and UpdateRow locks no key of its own.
+  // True if no expression is volatile, and UpdateRow checks no foreign key and locks no key of its own.
   [[nodiscard]] bool CanDeferLocks() const;
 
   // A written row is held encoded, and as the caller's and the assigned values.

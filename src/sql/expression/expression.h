@@ -161,7 +161,7 @@ void ProjectRow(std::span<const Expression> expressions, std::span<const Value> 
 void AppendSortKey(std::span<const SortKey> keys, std::span<const Value> row, ExecutionContext& context,
                    std::string& bytes);
 
-inline size_t GetAllocatedStringBytes(const Row& row) {
+inline size_t GetAllocatedStringBytes(std::span<const Value> row) {
   size_t byte_count = 0;
   for (const Value& value : row) {
     if (const auto* bytes = std::get_if<std::string>(&value)) byte_count += bytes->capacity();

@@ -7,6 +7,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "sql/access/speculation.h"
 #include "sql/catalog/object_resolver.h"
+#include "sql/session/deferred_statements.h"
 #include "sql/session/key_announcement.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/session_statement.h"
@@ -62,7 +63,9 @@ class SqlSession final : public Session {
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
         unnamed_statement_memory_(shared.options.total_work_memory_bytes, shared.unnamed_statement_quota),
-        registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {}
+        registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {
+    if (shared.options.defers_locks) settings_.SetStartupValue("hexad.defer_locks", "on");
+  }
 
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
 
@@ -175,35 +178,13 @@ class SqlSession final : public Session {
     }
     block_.EnsureStarted();
     preparer_.ResetStatementLimits();
+    if (!deferred_.IsEmpty()) deferred_.AcquireLocks();
     preparer_.BeginDataStatement(statement);
     portal.Open(statement.plan, /*has_source=*/root.select_stmt->n_from_clause > 0);
   }
 
-  ExecutionResult Execute(Portal& base_portal, uint64_t row_limit) override {
-    auto& portal = static_cast<SessionPortal&>(base_portal);
-    if (!portal.IsOpen()) throw Error(sql_state::kInvalidCursorName, "portal does not exist");
-    // COMMIT, for example, closes its own portal.
-    const std::shared_ptr<SessionStatement> owned_statement = portal.GetStatement();
-    SessionStatement& statement = *owned_statement;
-    if (statement.plan == nullptr) return {};
-    block_.CheckAccepts(statement.plan.get());
-    if (portal.GetState() == SessionPortal::State::kFailed) RejectFailedPortal();
-
-    block_.EnsureStarted();
-    preparer_.ResetStatementLimits();
-    const absl::Cleanup end_execution = [&] {
-      preparer_.ResetPreparationDuration();
-      trimmer_.RecordExecution(owned_statement, context_.expression_bytes);
-    };
-    PublishActivity(statement.syntax.get());
-    absl::Cleanup fail_on_error = [&portal] { portal.EndExecution(SessionPortal::State::kFailed); };
-    const ExecutionResult result = portal.GetState() == SessionPortal::State::kBound
-                                       ? StartPortal(portal, statement, row_limit)
-                                       : ResumePortal(portal, *statement.plan, row_limit);
-    if (result.is_suspended) portal.ChargeMemory();
-    std::move(fail_on_error).Cancel();
-    block_.RecordExecution();
-    return result;
+  ExecutionResult Execute(Portal& portal, uint64_t row_limit) override {
+    return ExecutePortal(static_cast<SessionPortal&>(portal), row_limit, /*is_deferred=*/false);
   }
 
   bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
@@ -222,27 +203,23 @@ class SqlSession final : public Session {
   engine::SpeculativeReader& GetSpeculativeReader() override { return context_.speculative_reader; }
   void SetPipeline(Pipeline* pipeline) override { pipeline_ = pipeline; }
 
-  bool TryDefer(const Portal& base_portal) override {
-    const auto& portal = static_cast<const SessionPortal&>(base_portal);
-    if (portal.GetState() != SessionPortal::State::kBound || !CanDeferLocks(portal)) return false;
-    block_.EnsureStarted();
-    return settings_.GetTransactionModes().isolation == engine::Isolation::kReadCommitted &&
-           settings_.GetValues().lock_timeout == Duration::zero() && transaction_->TryDeferStatement();
-  }
+  bool TryDefer(Portal& portal) override { return deferred_.TryAddUnrevealed(static_cast<SessionPortal&>(portal)); }
 
   ExecutionResult ExecuteDeferred(Portal& portal) override {
-    const ExecutionResult result = Execute(portal, 0);
-    // The statement may have been planned again.
-    if (result.row_count != 1 || !CanDeferLocks(static_cast<SessionPortal&>(portal))) {
-      throw Error(sql_state::kSerializationFailure, "a deferred statement returned {}", result.command_tag);
-    }
+    const ExecutionResult result = ExecutePortal(static_cast<SessionPortal&>(portal), 0, /*is_deferred=*/true);
+    deferred_.CheckOutcome(result.row_count);
     return result;
   }
 
-  void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override {
-    transaction_->AcquireDeferredLocks(run_statement);
+  void AcquireDeferredLocks() override { deferred_.AcquireLocks(); }
+  bool TryKeepLocksDeferred() override {
+    if (deferred_.MayReveal()) deferred_.RevealStatements();
+    return deferred_.MayReveal();
   }
-  void UndoDeferredStatements() override { transaction_->UndoDeferredStatements(); }
+  void UndoDeferredStatements() override { deferred_.UndoStatements(); }
+  [[nodiscard]] bool IsBlockingOthers() const override {
+    return block_.HasEngineTransaction() && transaction_->IsBlockingOthers();
+  }
 
   void CommitImplicitTransaction() override {
     preparer_.ResetPreparationDuration();
@@ -253,6 +230,7 @@ class SqlSession final : public Session {
 
   void AbortStatement() override {
     preparer_.ResetPreparationDuration();
+    deferred_.UndoStatements();
     block_.AbortStatement();
     TrimUnnamedStatementIfIdle();
     ClearCancellation();
@@ -284,11 +262,6 @@ class SqlSession final : public Session {
     return plan.has_bare_rows && block_.GetStatus() == TransactionStatus::kInBlock;
   }
 
-  static bool CanDeferLocks(const SessionPortal& portal) {
-    const Plan* plan = portal.GetStatement()->plan.get();
-    return plan != nullptr && plan->can_defer_locks;
-  }
-
   void TrimUnnamedStatementIfIdle() {
     if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
   }
@@ -306,6 +279,51 @@ class SqlSession final : public Session {
   [[noreturn]] void RejectFailedPortal() const {
     block_.CheckNotFailed();
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run, because it has failed");
+  }
+
+  ExecutionResult ExecutePortal(SessionPortal& portal, uint64_t row_limit, bool is_deferred) {
+    if (!portal.IsOpen()) throw Error(sql_state::kInvalidCursorName, "portal does not exist");
+    // COMMIT, for example, closes its own portal.
+    const std::shared_ptr<SessionStatement> owned_statement = portal.GetStatement();
+    SessionStatement& statement = *owned_statement;
+    if (statement.plan == nullptr) return {};
+    block_.CheckAccepts(statement.plan.get());
+    if (portal.GetState() == SessionPortal::State::kFailed) RejectFailedPortal();
+
+    block_.EnsureStarted();
+    preparer_.ResetStatementLimits();
+    const absl::Cleanup end_execution = [&] {
+      preparer_.ResetPreparationDuration();
+      trimmer_.RecordExecution(owned_statement, context_.expression_bytes);
+    };
+    PublishActivity(statement.syntax.get());
+    absl::Cleanup fail_on_error = [&portal] { portal.EndExecution(SessionPortal::State::kFailed); };
+    ExecutionResult result;
+    if (!is_deferred && deferred_.MayReveal() && deferred_.TryRunRevealed(portal)) {
+      portal.EndExecution(SessionPortal::State::kFinished);
+      result = {.command_tag = FormatTag(*statement.plan, 1), .row_count = 1, .is_bare_write = true};
+    } else {
+      if (!is_deferred && !deferred_.IsEmpty()) FinishDeferredStatements(statement);
+      result = portal.GetState() == SessionPortal::State::kBound ? StartPortal(portal, statement, row_limit)
+                                                                 : ResumePortal(portal, *statement.plan, row_limit);
+    }
+    if (result.is_suspended) portal.ChargeMemory();
+    std::move(fail_on_error).Cancel();
+    block_.RecordExecution();
+    return result;
+  }
+
+  // Precedes `statement`, which cannot be deferred. The deferred statements all follow the last savepoint.
+  void FinishDeferredStatements(const SessionStatement& statement) {
+    if (!statement.IsTransactionExit()) return deferred_.AcquireLocks();
+    if (!IsCommit(*statement.syntax)) return deferred_.UndoStatements();
+    // As after a deferred constraint's error, the transaction ends.
+    absl::Cleanup roll_back = [this] {
+      deferred_.UndoStatements();
+      block_.Rollback(/*is_chained=*/false);
+    };
+    deferred_.AcquireLocks();
+    std::move(roll_back).Cancel();
   }
 
   ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
@@ -407,6 +425,7 @@ class SqlSession final : public Session {
                             }};
   StatementPreparer preparer_{state_, retained_memory_,
                               [this](const ParsedStatement& syntax) { PublishActivity(&syntax); }};
+  DeferredStatements deferred_{context_, block_, preparer_};
   Pipeline* pipeline_ = nullptr;
   std::string prefetch_key_;
   // Fits "INSERT 0" and any count.

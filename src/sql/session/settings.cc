@@ -202,6 +202,11 @@ std::string ParseBoolean(std::string_view name, std::string_view text, SettingVa
   return FormatBoolean(ParseBooleanSetting(name, text));
 }
 
+std::string ParseDeferLocks(std::string_view name, std::string_view text, SettingValues& values) {
+  values.defers_locks = ParseBooleanSetting(name, text);
+  return FormatBoolean(values.defers_locks);
+}
+
 // For settings whose other values would need behaviour that is not implemented.
 std::string RequireUnchanged(std::string_view name, std::string_view text, SettingValues& values) {
   const std::string& current_text = values.texts[FindSetting(name)];
@@ -225,6 +230,7 @@ constexpr std::array kDefinitions = std::to_array<SettingDefinition>({
     {"default_transaction_isolation", "read committed", ParseDefaultIsolation},
     {"default_transaction_read_only", "off", ParseDefaultReadOnly, true},
     {"extra_float_digits", "1", ParseFloatDigits},
+    {"hexad.defer_locks", "off", ParseDeferLocks},
     {"idle_in_transaction_session_timeout", "0", ParseTimeout<&SettingValues::idle_in_transaction_timeout>},
     {"in_hot_standby", "", nullptr, true},
     {"integer_datetimes", "on", nullptr, true},
@@ -321,6 +327,11 @@ void RejectUnsupportedSetting(std::string_view name) {
   if (FindDefinition(name) == kDefinitions.end() && IsPostgresSetting(name)) {
     RejectFeature(fmt::format(R"(configuration parameter "{}")", name));
   }
+}
+
+bool IsCustomSetting(std::string_view name) {
+  const size_t dot_offset = name.find('.');
+  return dot_offset != std::string_view::npos && !EqualsIgnoringCase(name.substr(0, dot_offset), "hexad");
 }
 
 std::string_view GetSettingName(SettingId setting) { return kDefinitions[setting].name; }

@@ -20,13 +20,13 @@ namespace hexad::sql {
 inline constexpr std::string_view kServerVersion = "15.0 (Hexad)";
 
 struct SettingValues {
-  static constexpr size_t kCount = 38;
+  static constexpr size_t kCount = 39;
 
   [[nodiscard]] size_t GetMemoryBytes() const;
 
   // What SHOW returns, by SettingId. The fields below are parsed from these.
   std::array<std::string, kCount> texts;
-  // The settings whose names contain a dot, by their names in lower case.
+  // The settings for which IsCustomSetting holds, by their names in lower case.
   std::map<std::string, std::string, std::less<>> custom_texts;
 
   TimeZone time_zone;
@@ -38,6 +38,7 @@ struct SettingValues {
   Duration idle_in_transaction_timeout{};
   engine::Isolation default_isolation = engine::Isolation::kReadCommitted;
   bool is_default_read_only = false;
+  bool defers_locks = false;
   bool sends_notices = true;
   bool sends_warnings = true;
 };
@@ -54,7 +55,8 @@ using SettingId = size_t;
 SettingId FindSetting(std::string_view name);
 // Throws only the 0A000 of FindSetting.
 void RejectUnsupportedSetting(std::string_view name);
-inline bool IsCustomSetting(std::string_view name) { return name.find('.') != std::string_view::npos; }
+// True for a name with a dot, unless it has the reserved prefix "hexad.".
+bool IsCustomSetting(std::string_view name);
 std::string_view GetSettingName(SettingId setting);
 
 // The value that SET `name` TO `arguments` gives the setting. Throws 22023 if there are several and it is no list.

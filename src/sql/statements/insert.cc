@@ -89,6 +89,7 @@ class InsertPlan final : public WritePlan {
     can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
                       writer_.CanDeferLocks() && std::ranges::all_of(values_.values, IsRepeatable) &&
                       std::ranges::all_of(defaults_, IsRepeatable, &Assignment::value);
+    locks_referenced_keys = !target.foreign_keys.empty();
     has_bare_rows = returns_rows && conflict.syntax == nullptr && values_.source == nullptr &&
                     std::ranges::all_of(values_.values, ReadsNoStoredRow) &&
                     std::ranges::all_of(defaults_, ReadsNoStoredRow, &Assignment::value) &&

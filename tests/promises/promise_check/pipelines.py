@@ -1,11 +1,11 @@
-"""Pipelined transactions of prepared single-row statements, on the heads that the other writers also update."""
+"""Transactions of prepared single-row statements, whose locks are deferred, on the heads that other writers update."""
 
 import itertools
 import random
 import time
 
 from . import statements
-from .connection import Call, Connection
+from .connection import Call, Connection, Reply
 from .history import LOCKED_STREAM, Transaction
 from .recorder import PendingTransaction, Recorder
 
@@ -31,6 +31,21 @@ def draw_transaction(recorder: Recorder, generator: random.Random) -> tuple[Pend
     return pending, calls
 
 
+def prepare_calls(recorder: Recorder, connection: Connection, calls: list[Call]) -> bool:
+    for statement in {call.statement for call in calls}:
+        if (reply := connection.prepare(statement)).message:
+            recorder.record_error(connection, reply)
+            return False
+    return True
+
+
+def record_reply(recorder: Recorder, connection: Connection, pending: PendingTransaction, reply: Reply) -> None:
+    recorder.record_error(connection, reply)
+    recorder.collect_heads(connection, pending, reply, rows_per_result=1)
+    if not set(reply.row_counts) <= {None, 1}:
+        recorder.record_violation("P3", "wrong_result", f"{pending} has the row counts {reply.row_counts}")
+
+
 def run_pipeline(recorder: Recorder, connection: Connection, generator: random.Random) -> Transaction | None:
     """Returns the last transaction, or None if a statement could not be prepared.
 
@@ -42,17 +57,30 @@ def run_pipeline(recorder: Recorder, connection: Connection, generator: random.R
     pipeline = [calls for _, calls in drawn]
     if generator.random() < 0.7:
         pipeline[-1] = [Call("BEGIN"), *pipeline[-1], Call("COMMIT")]
-    for statement in {call.statement for calls in pipeline for call in calls}:
-        if (reply := connection.prepare(statement)).message:
-            recorder.record_error(connection, reply)
-            return None
+    if not prepare_calls(recorder, connection, [call for calls in pipeline for call in calls]):
+        return None
     invoked = time.monotonic()
     for (pending, _), reply in zip(drawn, connection.execute_pipeline(pipeline), strict=True):
         pending.invoked = invoked
-        recorder.record_error(connection, reply)
-        recorder.collect_heads(connection, pending, reply, rows_per_result=1)
+        record_reply(recorder, connection, pending, reply)
         transaction = recorder.end_transaction(connection, pending, reply, is_commit_sent=True)
-        if not set(reply.row_counts) <= {None, 1}:
-            recorder.record_violation("P3", "wrong_result", f"{transaction} has the row counts {reply.row_counts}")
+    connection.roll_back()
+    return transaction
+
+
+def run_with_deferred_locks(recorder: Recorder, connection: Connection, generator: random.Random) -> Transaction | None:
+    """As run_pipeline, for one transaction with a round trip for each statement."""
+    pending, calls = draw_transaction(recorder, generator)
+    pending.style = pending.style.replace("pipelined", "deferred")
+    calls = [Call("BEGIN"), Call("SET LOCAL hexad.defer_locks = on"), *calls, Call("COMMIT")]
+    if not prepare_calls(recorder, connection, calls):
+        return None
+    pending.invoked = time.monotonic()
+    for call in calls:
+        [reply] = connection.execute_pipeline([[call]])
+        record_reply(recorder, connection, pending, reply)
+        if reply.message:
+            break
+    transaction = recorder.end_transaction(connection, pending, reply, is_commit_sent=call is calls[-1])
     connection.roll_back()
     return transaction

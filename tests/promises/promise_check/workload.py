@@ -115,6 +115,8 @@ class Workload:
             self._start_client(server, self._read_snapshot, max_think_time=0.1, timeout=15)
         for server in self._dsns if self._proxy_dsns else []:
             self._start_client(server, self._observe_role, max_think_time=0.1, timeout=1)
+        for max_think_time in (0.06, 0.06, 4.0):
+            self._start_client(None, self._write_with_deferred_locks, max_think_time, timeout=10)
 
     def get_writer_name(self) -> str:
         """Returns the server that was last seen to be the writer. A proxy's session does not reveal its server."""
@@ -220,6 +222,10 @@ class Workload:
 
     def _write_pipeline(self, connection: Connection, generator: random.Random) -> None:
         if transaction := pipelines.run_pipeline(self.recorder, connection, generator):
+            self._follow_write(connection, transaction, generator)
+
+    def _write_with_deferred_locks(self, connection: Connection, generator: random.Random) -> None:
+        if transaction := pipelines.run_with_deferred_locks(self.recorder, connection, generator):
             self._follow_write(connection, transaction, generator)
 
     def _write_bulk(self, connection: Connection, generator: random.Random) -> None:

@@ -122,6 +122,35 @@ TEST(SessionLink, ReturnsCreditOnlyForWhatHasBeenRead) {
   });
 }
 
+TEST(SessionLink, DoesNotDelayAnUrgentSession) {
+  RunSimulated([](Environment& environment) {
+    auto& test = *new TestLink(environment, {.max_batch_interval = 1s});
+    constexpr size_t kSessionCount = 2000;
+    for (size_t index = 0; index < kSessionCount; ++index) test.OpenSession();
+    const auto measure_delay = [&test](SessionStream& session) {
+      const TimePoint start_time = GetTime();
+      EXPECT_TRUE(session.TryWrite("x"));
+      while (test.ReceiveFrame().kind != Kind::kData) {
+      }
+      return GetTime() - start_time;
+    };
+    // The link is paced from the next period on.
+    for (const TimePoint end_time = GetTime() + 3 * SendPacer::kActivityPeriod; GetTime() < end_time;) {
+      for (const auto& session : test.sessions) ASSERT_TRUE(session->TryWrite("x"));
+      for (size_t index = 0; index < kSessionCount; ++index) ASSERT_EQ(test.ReceiveFrame().kind, Kind::kData);
+    }
+    SessionStream& session = *test.sessions.front();
+    const Duration max_urgent_delay = kSessionCount * SendPacer::kIntervalPerSession / 4;
+    session.MarkUrgent();
+    EXPECT_LT(measure_delay(session), max_urgent_delay);
+    EXPECT_GT(measure_delay(session), max_urgent_delay);
+    // As a proxy learns of it.
+    test.SendFrame({1, Kind::kUrgent, {}});
+    Sleep(max_urgent_delay);
+    EXPECT_LT(measure_delay(session), max_urgent_delay);
+  });
+}
+
 TEST(SessionLink, DeliversWhatArrivedBeforeTheEnd) {
   RunSimulated([](Environment& environment) {
     auto& test = *new TestLink(environment);

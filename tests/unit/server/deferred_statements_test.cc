@@ -1,4 +1,4 @@
-// Pipelined writes run before they have their locks. No client may be able to tell.
+// Pipelined writes run before they have their locks. No client may be able to tell, unless it sets hexad.defer_locks.
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -138,6 +138,110 @@ TEST(DeferredStatements, TagsOutsideABlockWaitForTheLocksLastHolder) {
   });
 }
 
+// The statements of RunBehindHolder, with a round trip for each. The holder's transaction never waits for them.
+void RunBeforeHolder(Scenario& scenario, const std::string& holder_query) {
+  ASSERT_EQ(scenario.client.RunQuery("SET hexad.defer_locks = on; BEGIN"), "C:SET C:BEGIN Z:T");
+  EXPECT_EQ(scenario.client.Exchange(EncodeCall("add", {"1", "-5"}) + EncodeSync()), "2 C:UPDATE 1 Z:T");
+  EXPECT_EQ(scenario.client.Exchange(EncodeCall("enter", {"7", "7"}) + EncodeSync()), "2 C:INSERT 0 1 Z:T");
+  EXPECT_EQ(scenario.client.RunQuery("UPDATE accounts SET balance = balance + 5 WHERE id = 2"), "C:UPDATE 1 Z:T");
+  EXPECT_THAT(scenario.holder.RunQuery("BEGIN; " + holder_query + "; COMMIT"), EndsWith("C:COMMIT Z:I"));
+}
+
+TEST(DeferLocksSetting, TheNextOtherStatementReportsWhatHasChanged) {
+  struct Case {
+    const char* holder_query;
+    const char* next_query;
+    const char* expected_reply;
+    const char* expected_balances;
+  };
+  const char* const raise = "UPDATE accounts SET balance = balance + id * 100";
+  const char* const drain = "UPDATE accounts SET balance = 4 WHERE id = 1";
+  const Case cases[] = {
+      {raise, "COMMIT", "C:COMMIT Z:I", "D:105 D:215"},
+      {raise, "SELECT balance FROM accounts WHERE id = 1", "T D:105 C:SELECT 1 Z:T", "D:105 D:215"},
+      {raise, "UPDATE accounts SET balance = balance * 2 WHERE id = 1", "C:UPDATE 1 Z:T", "D:210 D:215"},
+      {raise, "UPDATE accounts SET balance = 0 WHERE id = 9", "C:UPDATE 0 Z:T", "D:105 D:215"},
+      {raise, "SAVEPOINT s; DELETE FROM entries; ROLLBACK TO s", "C:SAVEPOINT C:DELETE 1 C:ROLLBACK Z:T",
+       "D:105 D:215"},
+      {drain, "COMMIT", "E:23514 Z:I", "D:4 D:10"},
+      {drain, "COMMIT AND CHAIN", "E:23514 Z:I", "D:4 D:10"},
+      {drain, "SAVEPOINT s", "E:23514 Z:E", "D:4 D:10"},
+      {drain, "ROLLBACK", "C:ROLLBACK Z:I", "D:4 D:10"},
+      {"UPDATE accounts SET balance = 2147483647 WHERE id = 2", "COMMIT", "E:22003 Z:I", "D:10 D:2147483647"},
+      {"DELETE FROM accounts WHERE id = 1", "COMMIT", "E:40001 Z:I", "D:10"},
+      {"INSERT INTO entries VALUES (7, 8)", "COMMIT", "E:23505 Z:I", "D:10 D:10"},
+      {"INSERT INTO entries VALUES (8, 7)", "COMMIT", "E:23505 Z:I", "D:10 D:10"},
+  };
+  for (const Case& test_case : cases) {
+    SCOPED_TRACE(fmt::format("{} after {}", test_case.next_query, test_case.holder_query));
+    RunScenario([&](Scenario& scenario) {
+      RunBeforeHolder(scenario, test_case.holder_query);
+      EXPECT_EQ(scenario.client.RunQuery(test_case.next_query), test_case.expected_reply);
+      scenario.client.RunQuery("COMMIT");
+      EXPECT_THAT(scenario.holder.RunQuery("SELECT balance FROM accounts WHERE id < 3 ORDER BY id"),
+                  testing::StartsWith(fmt::format("T {} C:", test_case.expected_balances)));
+    });
+  }
+}
+
+TEST(DeferLocksSetting, RollbackToASavepointDiscardsOnlyLaterStatements) {
+  RunScenario([](Scenario& scenario) {
+    scenario.client.RunQuery(
+        "SET hexad.defer_locks = on; BEGIN; SAVEPOINT s; UPDATE accounts SET balance = 1 WHERE id = 1");
+    scenario.holder.RunQuery("BEGIN; DELETE FROM accounts WHERE id = 1");
+    EXPECT_EQ(scenario.client.RunQuery("ROLLBACK TO s; UPDATE accounts SET balance = 2 WHERE id = 2; COMMIT"),
+              "C:ROLLBACK C:UPDATE 1 C:COMMIT Z:I");
+    EXPECT_EQ(scenario.holder.RunQuery("ROLLBACK; SELECT balance FROM accounts ORDER BY id"),
+              "C:ROLLBACK T D:10 D:2 D:10 C:SELECT 3 Z:I");
+  });
+}
+
+TEST(DeferLocksSetting, ABatchKeepsItsLocksDeferredAndCommitWaitsForThem) {
+  for (const bool is_cancelled : {false, true}) {
+    RunScenario([&](Scenario& scenario) {
+      scenario.holder.RunQuery("BEGIN; UPDATE accounts SET balance = 100 WHERE id = 2");
+      scenario.client.RunQuery("SET hexad.defer_locks = on; BEGIN");
+      EXPECT_EQ(scenario.client.Exchange(EncodeCall("add", {"1", "1"}) + EncodeCall("add", {"2", "1"}) + EncodeSync()),
+                "2 C:UPDATE 1 2 C:UPDATE 1 Z:T");
+      scenario.client.Send(EncodeQuery("COMMIT"));
+      EXPECT_EQ(scenario.client.ReadReply(3s), "");
+      if (is_cancelled) SendCancelRequest(scenario.environment, scenario.client.GetCancelKey());
+      if (!is_cancelled) scenario.holder.RunQuery("COMMIT");
+      EXPECT_EQ(scenario.client.ReadReply(), is_cancelled ? "E:57014 Z:I" : "C:COMMIT Z:I");
+      EXPECT_THAT(scenario.client.RunQuery("SELECT balance FROM accounts WHERE id < 3 ORDER BY id"),
+                  testing::StartsWith(is_cancelled ? "T D:10 D:10 " : "T D:11 D:101 "));
+    });
+  }
+}
+
+TEST(DeferLocksSetting, TheStatementTimeoutIsThatOfTheStatementThatWaits) {
+  RunScenario([](Scenario& scenario) {
+    scenario.client.RunQuery("SET statement_timeout = '1s'");
+    RunBeforeHolder(scenario, "SELECT 1");
+    scenario.holder.RunQuery("BEGIN; UPDATE accounts SET balance = 100 WHERE id = 2");
+    Sleep(2s);
+    scenario.client.Send(EncodeQuery("SELECT 1"));
+    EXPECT_EQ(scenario.client.ReadReply(900ms), "");
+    EXPECT_THAT(scenario.client.ReadReply(200ms), EndsWith("E:57014 Z:E"));
+  });
+}
+
+// The reference's key lock precedes the account's row lock. In statement order it would not, so there is no deadlock.
+TEST(DeferLocksSetting, AForeignKeyCheckCausesNoDeadlock) {
+  RunScenario([](Scenario& scenario) {
+    scenario.holder.RunQuery("CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)");
+    scenario.client.RunQuery("SET hexad.defer_locks = on; BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1");
+    EXPECT_EQ(scenario.client.RunQuery("INSERT INTO cards VALUES (1, 2)"), "C:INSERT 0 1 Z:T");
+    EXPECT_EQ(scenario.holder.RunQuery("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1"),
+              "C:BEGIN C:UPDATE 1 Z:T");
+    scenario.holder.Send(EncodeQuery("DELETE FROM accounts WHERE id = 2; COMMIT"));
+    Sleep(20ms);
+    scenario.client.Send(EncodeQuery("COMMIT"));
+    EXPECT_EQ(scenario.holder.ReadReply(5s), "C:DELETE 1 C:COMMIT Z:I");
+    EXPECT_EQ(scenario.client.ReadReply(), "E:23503 Z:I");
+  });
+}
+
 std::string DrawCall(simulation::Random& random) {
   const std::string id = std::to_string(random.DrawInteger(1, 6));
   const std::string number = std::to_string(random.DrawInteger(-8, 40));
@@ -164,12 +268,11 @@ std::string DrawCall(simulation::Random& random) {
   }
 }
 
-// A lock timeout turns deferral off.
-std::vector<std::string> RunRandomPipelines(uint64_t seed, const char* lock_timeout) {
+std::vector<std::string> RunRandomPipelines(uint64_t seed, const char* setting) {
   std::vector<std::string> replies;
   RunScenario([&](Scenario& scenario) {
     simulation::Random random(seed);
-    scenario.client.RunQuery(fmt::format("SET lock_timeout = '{}'", lock_timeout));
+    scenario.client.RunQuery(fmt::format("SET {}", setting));
     for (int round = 0; round < 200; ++round) {
       std::string calls;
       for (int64_t count = random.DrawInteger(1, 6); count > 0; --count) calls += DrawCall(random);
@@ -187,7 +290,12 @@ std::vector<std::string> RunRandomPipelines(uint64_t seed, const char* lock_time
 }
 
 TEST(DeferredStatements, RandomPipelinesGiveTheRepliesOfOrdinaryExecution) {
-  for (uint64_t seed = 0; seed < 5; ++seed) EXPECT_EQ(RunRandomPipelines(seed, "0"), RunRandomPipelines(seed, "1h"));
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    // A lock timeout turns deferral off.
+    const std::vector<std::string> expected_replies = RunRandomPipelines(seed, "lock_timeout = '1h'");
+    EXPECT_EQ(RunRandomPipelines(seed, "hexad.defer_locks = off"), expected_replies);
+    EXPECT_EQ(RunRandomPipelines(seed, "hexad.defer_locks = on"), expected_replies);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,127 @@
+#include "sql/session/deferred_statements.h"
+
+#include "absl/cleanup/cleanup.h"
+#include "runtime/probe.h"
+
+namespace hexad::sql {
+namespace {
+
+// Of all deferred statements of a transaction. Beyond the second limit, their memory is freed afterwards.
+constexpr size_t kMaxParameterBytes = size_t{256} << 10;
+constexpr size_t kMaxReusedParameterBytes = size_t{16} << 10;
+
+[[noreturn]] void ThrowChangedOutcome(const Plan& plan) {
+  Error error(sql_state::kSerializationFailure, "could not serialize access due to a concurrent change");
+  error.detail =
+      fmt::format(R"(An earlier statement on table "{}", whose locks were deferred, no longer writes one row.)",
+                  plan.table == nullptr ? "" : plan.table->name);
+  throw std::move(error);
+}
+
+// Returns false after an error that ordinary locking might avoid, or would report differently.
+bool TryWithoutLocks(absl::FunctionRef<void()> step) {
+  try {
+    step();
+    return true;
+  } catch (const Error& error) {
+    if (error.IsIndependentOfData()) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+// A key's lock would precede the earlier statements' row locks, which a client could tell from a deadlock.
+bool DeferredStatements::CanDefer(const Plan& plan) const {
+  return plan.can_defer_locks && (!plan.locks_referenced_keys || context_.settings.GetValues().defers_locks);
+}
+
+bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
+  if (portal.GetState() != SessionPortal::State::kBound) return false;
+  const std::shared_ptr<SessionStatement>& statement = portal.GetStatement();
+  if (statement->plan == nullptr || !CanDefer(*statement->plan)) return false;
+  block_.EnsureStarted();
+  const std::span<const Value> parameters = portal.GetParameters();
+  const size_t byte_count = parameters.size_bytes() + GetAllocatedStringBytes(parameters);
+  if (context_.settings.GetTransactionModes().isolation != engine::Isolation::kReadCommitted ||
+      context_.settings.GetValues().lock_timeout != Duration::zero() ||
+      parameter_bytes_ + byte_count > kMaxParameterBytes) {
+    return false;
+  }
+  block_.BeginEngineTransaction();
+  if (!context_.transaction.TryDeferStatement()) return false;
+  if (IsEmpty()) foreign_key_state_ = context_.foreign_keys.GetState();
+  if (entry_count_ == entries_.size()) entries_.emplace_back();
+  Entry& entry = entries_[entry_count_++];
+  entry.statement = statement;
+  entry.parameters.assign(parameters.begin(), parameters.end());
+  parameter_bytes_ += byte_count;
+  return true;
+}
+
+void DeferredStatements::CheckOutcome(uint64_t row_count) const {
+  const Plan& plan = *entries_[entry_count_ - 1].statement->plan;
+  if (row_count != 1 || !CanDefer(plan)) ThrowChangedOutcome(plan);
+}
+
+bool DeferredStatements::TryRunRevealed(SessionPortal& portal) {
+  if (!TryAddStatement(portal)) return false;
+  are_revealed_ = true;
+  if (TryWithoutLocks([this] { RunStatement(entries_[entry_count_ - 1], /*is_deferred=*/true); })) return true;
+  RepeatWithLocks(entry_count_ - 1);
+  return false;
+}
+
+void DeferredStatements::RunStatement(Entry& entry, bool is_deferred) {
+  preparer_.BeginDataStatement(*entry.statement);
+  Plan& plan = *entry.statement->plan;
+  if (is_deferred && !CanDefer(plan)) ThrowChangedOutcome(plan);
+  context_.has_loaded_first_pages = false;
+  context_.parameters = entry.parameters;
+  const absl::Cleanup clear_parameters = [this] { context_.parameters = {}; };
+  if (plan.Execute().row_count != 1) ThrowChangedOutcome(plan);
+  context_.foreign_keys.FinishStatement();
+}
+
+void DeferredStatements::AcquireLocks() {
+  const auto acquire_locks = [this] {
+    context_.transaction.ResumeStatement(context_.deadline);
+    context_.transaction.AcquireDeferredLocks([this](size_t index) {
+      RecordProbe("sql.deferred_statement_repeated");
+      RunStatement(entries_[index], /*is_deferred=*/true);
+    });
+  };
+  if (!are_revealed_) {
+    acquire_locks();
+  } else if (!TryWithoutLocks(acquire_locks)) {
+    RepeatWithLocks(entry_count_);
+  }
+  ClearEntries();
+}
+
+void DeferredStatements::RepeatWithLocks(size_t count) {
+  RecordProbe("sql.revealed_statements_undone");
+  const absl::Cleanup clear_entries = [this] { ClearEntries(); };
+  RollBackWrites();
+  for (Entry& entry : std::span(entries_).first(count)) RunStatement(entry, /*is_deferred=*/false);
+}
+
+void DeferredStatements::UndoStatements() {
+  if (IsEmpty()) return;
+  RollBackWrites();
+  ClearEntries();
+}
+
+void DeferredStatements::RollBackWrites() {
+  context_.transaction.UndoDeferredStatements();
+  context_.foreign_keys.RestoreState(foreign_key_state_);
+}
+
+void DeferredStatements::ClearEntries() {
+  for (Entry& entry : std::span(entries_).first(entry_count_)) entry.statement.reset();
+  if (parameter_bytes_ > kMaxReusedParameterBytes) entries_.clear();
+  entry_count_ = parameter_bytes_ = 0;
+  are_revealed_ = false;
+}
+
+}  // namespace hexad::sql

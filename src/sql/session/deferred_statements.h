@@ -1,0 +1,72 @@
+// The single-row writes that a transaction has run without their locks, kept so that they can run again.
+// See engine::Transaction::TryDeferStatement and journal/decisions/deferred_locks.md.
+//
+// A pipeline's statements are unrevealed: the caller holds back their results, and after any error undoes them and
+// executes them again. With hexad.defer_locks they are revealed: the client has their tags, so this class repeats them
+// itself, and a different outcome is an error.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "sql/constraints/foreign_key_queue.h"
+#include "sql/session/statement_preparer.h"
+
+namespace hexad::sql {
+
+// Its session's fiber owns it. After any error, the caller calls UndoStatements.
+class DeferredStatements {
+ public:
+  DeferredStatements(ExecutionContext& context, TransactionBlock& block, StatementPreparer& preparer)
+      : context_(context), block_(block), preparer_(preparer) {}
+
+  [[nodiscard]] bool IsEmpty() const { return entry_count_ == 0; }
+  // Whether the transaction may send tags before it has the locks.
+  [[nodiscard]] bool MayReveal() const {
+    return context_.settings.GetValues().defers_locks && block_.GetStatus() == TransactionStatus::kInBlock;
+  }
+
+  // Returns true if the portal's next execution takes no row locks. The caller passes its result to CheckOutcome.
+  bool TryAddUnrevealed(SessionPortal& portal) { return !are_revealed_ && TryAddStatement(portal); }
+  // Throws 40001 unless the last statement has written one row, and its plan can still be deferred.
+  void CheckOutcome(uint64_t row_count) const;
+  // Requires MayReveal.
+  void RevealStatements() { are_revealed_ = !IsEmpty(); }
+  // Requires MayReveal. Returns true if the portal's statement has written one row without its lock. Otherwise that
+  // statement has had no effect. The portal is unchanged.
+  bool TryRunRevealed(SessionPortal& portal);
+
+  // Takes the locks, and repeats the statements whose rows have changed. Revealed statements throw their own errors,
+  // and 40001 if they no longer write one row.
+  void AcquireLocks();
+  // Rolls the statements back, if there are any.
+  void UndoStatements();
+
+ private:
+  struct Entry {
+    std::shared_ptr<SessionStatement> statement;
+    Row parameters;
+  };
+
+  [[nodiscard]] bool CanDefer(const Plan& plan) const;
+  bool TryAddStatement(SessionPortal& portal);
+  // Throws 40001 unless it writes one row, and if `is_deferred` but the statement's new plan cannot be deferred.
+  void RunStatement(Entry& entry, bool is_deferred);
+  // Undoes all statements, and runs the first `count` again with ordinary locking.
+  void RepeatWithLocks(size_t count);
+  void RollBackWrites();
+  void ClearEntries();
+
+  ExecutionContext& context_;
+  TransactionBlock& block_;
+  StatementPreparer& preparer_;
+  // Those from `entry_count_` on only keep their capacity.
+  std::vector<Entry> entries_;
+  size_t entry_count_ = 0;
+  size_t parameter_bytes_ = 0;
+  bool are_revealed_ = false;
+  // Before the first statement.
+  ForeignKeyQueue::State foreign_key_state_;
+};
+
+}  // namespace hexad::sql
