@@ -46,6 +46,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The redo format](decisions/redo_format.md)
 - [The replica stream: direct or forwarded](decisions/replica_stream.md)
 - [Hot row locks and large commits](decisions/row_locks.md)
+- [Deferred locks across round trips](decisions/deferred_locks.md)
 - [Running etcd: identities and startup](decisions/running_etcd.md)
 - [Safety review of replication](decisions/safety_review.md)
 - [From 12 to 600 storage nodes](decisions/scale.md)

@@ -18,7 +18,8 @@ SCHEMA = f"""
     DROP TABLE IF EXISTS entries, accounts, commit_counter;
     CREATE TABLE accounts (id int PRIMARY KEY, balance smallint NOT NULL CHECK (balance >= 0));
     CREATE INDEX ON accounts (balance);
-    CREATE TABLE entries (id int PRIMARY KEY, reference int UNIQUE, account_id int REFERENCES accounts ON DELETE CASCADE);
+    CREATE TABLE entries (id int PRIMARY KEY, reference int UNIQUE,
+        account_id int REFERENCES accounts ON DELETE CASCADE);
     CREATE TABLE commit_counter (id int PRIMARY KEY, total int,
         {", ".join(f"client_{index} int" for index in range(CLIENT_COUNT))});
     INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT}), 10000;
@@ -122,7 +123,7 @@ def test_replay_in_commit_order_gives_the_same_tags_and_rows(cluster, route, pos
         for position, results in commits:
             for text, expected_tag, expected_rows in results:
                 response = execute_statement(reference, text)
-                assert (response.command_tag, response.rows) == (expected_tag, expected_rows), (position, text, response)
+                assert (response.command_tag, response.rows) == (expected_tag, expected_rows), (position, text)
         for query in ("SELECT * FROM accounts ORDER BY id", "SELECT * FROM entries ORDER BY id",
                       "SELECT * FROM accounts WHERE balance >= 0 ORDER BY balance, id"):
             assert hexad.execute_checked(query) == reference.execute_checked(query)
