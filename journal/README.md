@@ -35,6 +35,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
+- [A planner that stores its operations](decisions/replacement_planner.md)
 - [A storage node's reads](decisions/node_reads.md)
 - [Old disks](decisions/old_disks.md)
 - [Overload that feeds itself, and what clients can hold](decisions/overload.md)
@@ -188,7 +189,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
-- [In a site outage, a crash loop restarts the move off its node (open)](bugs/crash_loop_restarts_move_in_site_outage.md)
+- [In a site outage, a crash loop restarts the move off its node](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
 - [A past delivery fault delayed repairs for minutes](bugs/delivery_backoff_delays_repair.md)
 - [A delivery fault of the only spare node blocked an urgent repair](bugs/delivery_fault_blocks_urgent_repair.md)
@@ -213,7 +214,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A chunk that no peer could deliver kept a new copy filling](bugs/unfetchable_tail_blocks_repair.md)
 - [A site whose only live node was draining or full got no log-only voters](bugs/unusable_site_gets_no_cover.md)
 - [An urgent repair preferred a drained node to nodes with log-only copies](bugs/urgent_repair_prefers_drained_node.md)
-- [An urgent repair prefers a draining node to one in delivery backoff (open)](bugs/urgent_repair_prefers_draining_node_to_backoff.md)
+- [An urgent repair prefers a draining node to one in delivery backoff](bugs/urgent_repair_prefers_draining_node_to_backoff.md)
 - [A repair that waited for space blocked the urgent move of its site](bugs/waiting_repair_blocks_urgent_move.md)
 
 ### SQL and the engine

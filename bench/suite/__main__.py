@@ -22,6 +22,7 @@ from . import (application_scenarios, fault_scenarios, peer_scenarios, proxy_sce
 from .context import BenchmarkError, Context
 from .results import Result, format_table, plot_latency, write_json
 from .schema_scenarios import measure_identity_keys, measure_online_index, measure_outbox
+from .segment_scenarios import measure_full_segment_repair, measure_segment_repair
 
 SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "floor": throughput_scenarios.measure_floor,
@@ -33,6 +34,8 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "site": fault_scenarios.measure_site_outage,
     "return": fault_scenarios.measure_site_return,
     "repair": fault_scenarios.measure_repair,
+    "segment": measure_segment_repair,
+    "full-segment": measure_full_segment_repair,
     "hot": throughput_scenarios.measure_hot_account,
     "redo": throughput_scenarios.measure_redo,
     "cache": peer_scenarios.measure_small_cache,
@@ -61,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
         "scripts/bench", description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("scenarios", nargs="*", metavar="SCENARIO", help="default: all")
+    add("scenarios", nargs="*", metavar="SCENARIO", help="default: all but full-segment")
     add("--duration", type=int, default=5, help="measured seconds of each run (default 5; 300 counts as sustained)")
     add("--scale", type=float, default=1, help="multiplies every data size (default 1: a million accounts)")
     add("--rate", type=int, default=750_000, help="the target in row changes/s (default 750000)")
@@ -152,7 +155,7 @@ def main() -> int:
             output_directory=arguments.output,
         )
         try:
-            for name in arguments.scenarios or SCENARIOS:
+            for name in arguments.scenarios or [name for name in SCENARIOS if name != "full-segment"]:
                 is_successful &= run_scenario(context, name, results.setdefault(name, []))
         except KeyboardInterrupt:
             is_successful = False

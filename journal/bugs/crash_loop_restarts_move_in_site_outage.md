@@ -1,4 +1,4 @@
-# In a site outage, a crash loop restarts the move off its node (open)
+# In a site outage, a crash loop restarts the move off its node
 
 **Found by** the simulator, seed 31027164 (1 of 100,000).
 
@@ -8,6 +8,6 @@ No commit is lost.
 **Cause.** A node that stays up for `replacement_delay` (100 ms in this seed) has its failures cleared, so it seldom counts as being in a crash loop. With a
 site down, each crash gives its voter a learner at once, and each return drops that learner before it has caught up. The log-only voters that made way then join again.
 
-**Fix.** None was tried.
+**Fix.** The membership counts the cancellations, and the third replacement is final ([design](../decisions/replacement_planner.md)).
 
-**Test.** KnownIssue.CrashLoopRestartsMoveInSiteOutage. Its node stays up for twice `replacement_delay`, and in its control for less than that.
+**Test.** `RepairTargetTest.ReplacementOutlastsRareRestartsWithSiteDown`. Its node stays up for twice `replacement_delay`, and in its control for less than that.

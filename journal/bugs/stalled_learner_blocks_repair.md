@@ -29,3 +29,5 @@ healthy voters. A learner that only serves rebalancing stays, because rebalancin
 | `hexad copy replace` asked for it | The planner treats that move as rebalancing |
 
 The controller does not remember the node, so by reading, a learner can also alternate between two faulty nodes that placement prefers to a third.
+
+The [progress deadline](../decisions/replacement_planner.md) has since replaced this fix. Only the case of the last log-only voter remains.

@@ -9,6 +9,7 @@ hexad_add_library(controller
     controller.cc
     delivery_history.cc
     failure_history.cc
+    fill_progress.cc
     lag_tracker.cc
     leadership.cc
     learner_space.cc

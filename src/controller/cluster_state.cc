@@ -49,30 +49,6 @@ uint64_t SumProgress(const pb::NodeStatus& status) {
   return sum;
 }
 
-uint64_t SumFetchProgress(const pb::NodeStatus& status) {
-  uint64_t sum = 0;
-  for (const pb::CopyStatus& copy : status.copies()) sum += copy.fetch_progress_count();
-  return sum;
-}
-
-// Returns Node::fill_stall_durations after `status`, which follows `node.status`.
-std::map<uint64_t, Duration> ComputeFillStallDurations(const Node& node, const pb::NodeStatus& status,
-                                                       TimePoint request_time) {
-  std::map<uint64_t, Duration> durations;
-  if (SumFetchProgress(status) != SumFetchProgress(node.status)) return durations;
-  // An empty copy may be queued behind a transfer, or be waiting for its first pages on a slow link. But a transfer
-  // does not reset the duration, because it may fail each time.
-  const bool is_idle = node.IsUp() && status.transfers().empty();
-  for (const pb::CopyStatus& copy : status.copies()) {
-    if (copy.state() != pb::COPY_FILLING || copy.scl() != 0 || copy.size_bytes() != 0) continue;
-    Duration& duration = durations[copy.copy_id()];
-    if (const auto entry = node.fill_stall_durations.find(copy.copy_id()); entry != node.fill_stall_durations.end()) {
-      duration = entry->second + (is_idle ? request_time - node.status_request_time : Duration());
-    }
-  }
-  return durations;
-}
-
 void RecordDelivery(Node& node, DeliveryHistory::Payload payload, bool has_failed, TimePoint now) {
   if (!has_failed) return node.deliveries.ClearFailures(payload);
   const bool had_fault = node.deliveries.HasFault();
@@ -126,7 +102,9 @@ Segment::Segment(pb::Membership new_membership, TimePoint now)
       voters(SelectCopies(rule, membership.voters())),
       next_voters(SelectCopies(rule, membership.next_voters())),
       learners(SelectCopies(rule, membership.learners())),
-      membership_since(now) {}
+      membership_since(now) {
+  for (const pb::Copy& learner : membership.learners()) learner_start_times[learner.id()] = now;
+}
 
 Segment ClusterState::CreateEmptyLogSegment() {
   pb::Membership membership;
@@ -315,6 +293,9 @@ void ClusterState::ApplyMembership(const pb::Membership& membership, metadata::R
     update_nodes(segments_.emplace_back(membership, now), /*are_members=*/true);
   } else if (Segment& segment = GetSegment(id); membership.epoch() > segment.membership.epoch()) {
     Segment next(membership, now);
+    for (const auto& [copy_id, start_time] : segment.learner_start_times) {
+      if (next.learner_start_times.contains(copy_id)) next.learner_start_times[copy_id] = start_time;
+    }
     RecordDroppedLearners(segment, next, now);
     RecordNewLearners(segment, next, now);
     update_nodes(segment, /*are_members=*/false);
@@ -390,7 +371,7 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   if (status.run_id() != node.status.run_id()) node.deliveries = {};
   node.deliveries.ClearStaleFailures(now);
   const bool has_progress = SumProgress(status) != SumProgress(node.status);
-  node.fill_stall_durations = ComputeFillStallDurations(node, status, request_time);
+  node.fill_progress.RecordReply(status, now);
   node.status_request_time = request_time;
   node.status = std::move(status);
   std::sort(node.status.mutable_copies()->pointer_begin(), node.status.mutable_copies()->pointer_end(),

@@ -9,6 +9,7 @@
 
 #include "controller/delivery_history.h"
 #include "controller/failure_history.h"
+#include "controller/fill_progress.h"
 #include "controller/lag_tracker.h"
 #include "metadata/cluster_store.h"
 #include "metadata/lost_copies.h"
@@ -83,8 +84,7 @@ struct Node {
   pb::NodeStatus status;
   TimePoint status_request_time = TimePoint::min();
   std::map<SegmentId, TransferStart> transfer_starts;
-  // By id, for each empty filling copy: for how long the node has run no transfer since it last fetched chunks.
-  std::map<uint64_t, Duration> fill_stall_durations;
+  FillProgress fill_progress;
   // Its full learners that were placed with a space check. Only the loss of these shows a wrong size estimate.
   std::set<uint64_t> space_checked_learner_ids;
   // How often it has recently lost such learners for lack of space, and when it last did.
@@ -132,6 +132,8 @@ struct Segment {
   MemberSet learners = 0;
   // When this controller first saw the membership.
   TimePoint membership_since;
+  // By id: when this controller first saw each learner.
+  std::map<uint64_t, TimePoint> learner_start_times;
   ChangeProgress progress;
   // For its log-only copies, from replies in the current volume epoch.
   std::optional<ChainPoint> log_only_base;

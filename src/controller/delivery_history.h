@@ -25,7 +25,7 @@ class DeliveryHistory {
   [[nodiscard]] bool HasFault() const { return GetFaultStartTime().has_value(); }
   // A fault seems to end once the node has no copies. So for some time after it, the node takes no new copy at all,
   // and for a backoff period, which doubles with each fault, only those of urgent repairs and moves. Neither
-  // restricts the repair of a missing voter: see `allows_backoff` in Placement::PlaceCopy.
+  // restricts the repair of a missing voter: see Placement::Constraints.
   [[nodiscard]] bool AllowsUrgentRepair(TimePoint now) const;
   [[nodiscard]] bool IsInBackoff(TimePoint now) const;
 

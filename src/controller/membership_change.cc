@@ -32,6 +32,11 @@ pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberS
       *membership.add_learners() = members[index];
     }
   }
+  for (const pb::Replacement& replacement : segment.membership.replacements()) {
+    if (std::ranges::count(membership.voters(), replacement.copy_id(), &pb::Copy::id) > 0) {
+      *membership.add_replacements() = replacement;
+    }
+  }
   return membership;
 }
 

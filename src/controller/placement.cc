@@ -169,6 +169,10 @@ int Placement::Candidate::GetFallbackRank() const {
   return node->record.is_draining() ? 1 : 0;
 }
 
+Placement::DefectRank Placement::Candidate::GetDefectRank(const Constraints& constraints) const {
+  return {node->IsImpaired(), std::ranges::count(constraints.stalled_nodes, node->record.name()), GetFallbackRank()};
+}
+
 bool Placement::CanReceiveMove(const Candidate& candidate, Purpose purpose) const {
   const bool has_fallback_tier =
       candidate.tier == Tier::kLowOnSpace || (candidate.tier == Tier::kDeliveryBackoff && candidate.is_urgent_fallback);
@@ -177,21 +181,21 @@ bool Placement::CanReceiveMove(const Candidate& candidate, Purpose purpose) cons
          std::cmp_less(candidate.incoming_count, options_.max_moves_per_node);
 }
 
-bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes,
-                           bool allows_backoff) const {
-  if ((purpose == Purpose::kRepair || IsMove(purpose)) && !candidate.HasSpace(purpose, copy_bytes)) {
+bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, const Constraints& constraints) const {
+  if ((purpose == Purpose::kRepair || IsMove(purpose)) && !candidate.HasSpace(purpose, constraints.copy_bytes)) {
     return false;
   }
   if (IsMove(purpose)) {
     return CanReceiveMove(candidate, purpose);
   }
-  if (allows_backoff && candidate.tier == Tier::kDeliveryBackoff) return true;
+  if (constraints.allows_backoff && candidate.tier == Tier::kDeliveryBackoff) return true;
   return purpose == Purpose::kNewSegment || (purpose == Purpose::kUrgentRepair && candidate.is_urgent_fallback) ||
          candidate.tier <= (IsRepair(purpose) ? Tier::kCrashLooping : Tier::kLowOnSpace);
 }
 
 Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
-                                                 bool needs_stable_node, uint64_t copy_bytes, bool allows_backoff) {
+                                                 bool needs_stable_node, const Constraints& constraints) {
+  const uint64_t copy_bytes = constraints.copy_bytes;
   std::bitset<kRelayGroupsPerSite> occupied_groups;
   if (site.candidates.size() >= kMinRelayedSiteNodeCount) {
     for (const Node* node : occupied) {
@@ -204,8 +208,9 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
     const bool is_unsuitable = NeedsTransfer(purpose) && !candidate.CanHoldCopy(purpose, copy_bytes);
     const bool lacks_margin = purpose == Purpose::kUrgentRepair && !candidate.HasSpace(Purpose::kRepair, copy_bytes);
     const int fallback_rank = IsRepair(purpose) ? candidate.GetFallbackRank() : 0;
-    return std::tuple(is_unsuitable, fallback_rank, lacks_margin, candidate.tier,
-                      occupied_groups.test(candidate.relay_group), IsRepair(purpose) ? candidate.incoming_count : 0,
+    return std::tuple(is_unsuitable, std::ranges::count(constraints.stalled_nodes, candidate.node->record.name()),
+                      fallback_rank, lacks_margin, candidate.tier, occupied_groups.test(candidate.relay_group),
+                      IsRepair(purpose) ? candidate.incoming_count : 0,
                       purpose == Purpose::kLogOnly ? candidate.log_only_count : candidate.GetLoad(1));
   };
   Candidate* best = nullptr;
@@ -213,7 +218,7 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
   for (Candidate& candidate : site.candidates) {
     // A restart ends a backoff, so a node in kDeliveryBackoff has not just started.
     const bool is_stable = candidate.is_stable || candidate.tier == Tier::kDeliveryBackoff;
-    if (!IsEligible(candidate, purpose, copy_bytes, allows_backoff) || (needs_stable_node && !is_stable) ||
+    if (!IsEligible(candidate, purpose, constraints) || (needs_stable_node && !is_stable) ||
         (best != nullptr && get_rank(*best) < get_rank(candidate)) ||
         std::ranges::find(occupied, candidate.node) != occupied.end()) {
       continue;
@@ -253,10 +258,9 @@ pb::Copy Placement::CreateCopy(Candidate& candidate, Purpose purpose, uint64_t c
 }
 
 std::optional<pb::Copy> Placement::PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
-                                             uint64_t copy_bytes, bool allows_backoff) {
-  Candidate* candidate =
-      ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false, copy_bytes, allows_backoff);
-  return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose, copy_bytes));
+                                             const Constraints& constraints) {
+  Candidate* candidate = ChooseCandidate(sites_[site], purpose, occupied, /*needs_stable_node=*/false, constraints);
+  return candidate == nullptr ? std::nullopt : std::optional(CreateCopy(*candidate, purpose, constraints.copy_bytes));
 }
 
 std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, NodeList occupied, uint64_t copy_bytes) {
@@ -274,7 +278,8 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
   if (source.GetLoad() < site.mean_load || !is_improvement(site.min_target_load, site.min_target_load + 1)) {
     return std::nullopt;
   }
-  Candidate* target = ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true, copy_bytes);
+  Candidate* target =
+      ChooseCandidate(site, Purpose::kMove, occupied, /*needs_stable_node=*/true, {.copy_bytes = copy_bytes});
   if (target == nullptr || !target->CanHoldCopy(Purpose::kMove, copy_bytes) ||
       !is_improvement(target->GetLoad(), target->GetLoad(1))) {
     return std::nullopt;
@@ -286,7 +291,7 @@ std::optional<pb::Copy> Placement::PlaceForBalance(const Node& source_node, Node
 }
 
 std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, Purpose purpose, NodeList occupied,
-                                                      uint64_t copy_bytes, bool allows_backoff) {
+                                                      const Constraints& constraints) {
   const auto source = candidates_.find(&source_node);
   const bool is_move = IsMove(purpose);
   // A node that has just started may be about to free space.
@@ -294,26 +299,15 @@ std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, P
     return std::nullopt;
   }
   SiteCandidates& site = sites_[source_node.record.site()];
-  Candidate* target =
-      ChooseCandidate(site, purpose, occupied, /*needs_stable_node=*/is_move, copy_bytes, allows_backoff);
-  if (target == nullptr || !target->CanHoldCopy(purpose, copy_bytes)) {
+  Candidate* target = ChooseCandidate(site, purpose, occupied, /*needs_stable_node=*/is_move, constraints);
+  if (target == nullptr || !target->CanHoldCopy(purpose, constraints.copy_bytes) ||
+      target->GetDefectRank(constraints) >= source->second->GetDefectRank(constraints)) {
     return std::nullopt;
   }
   --source->second->full_count;
-  pb::Copy copy = CreateCopy(*target, purpose, copy_bytes);
+  pb::Copy copy = CreateCopy(*target, purpose, constraints.copy_bytes);
   SummarizeSite(site);
   return copy;
-}
-
-bool Placement::HasPreferredNode(const Node& source_node, Purpose purpose, NodeList occupied,
-                                 uint64_t copy_bytes) const {
-  const auto source = candidates_.find(&source_node);
-  if (source == candidates_.end()) return true;
-  return std::ranges::any_of(sites_.at(source_node.record.site()).candidates, [&](const Candidate& candidate) {
-    return candidate.GetFallbackRank() < source->second->GetFallbackRank() &&
-           IsEligible(candidate, purpose, copy_bytes, /*allows_backoff=*/true) &&
-           candidate.CanHoldCopy(purpose, copy_bytes) && std::ranges::count(occupied, candidate.node) == 0;
-  });
 }
 
 bool Placement::LacksSpace(const std::string& site, Purpose purpose, NodeList occupied, uint64_t copy_bytes) const {

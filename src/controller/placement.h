@@ -5,6 +5,7 @@
 #include <random>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -36,20 +37,27 @@ class Placement {
     kLogOnly,
   };
 
+  // What a full learner requires of its node.
+  struct Constraints {
+    uint64_t copy_bytes = 0;
+    // A repair may fall back on nodes with a present or past delivery fault.
+    bool allows_backoff = false;
+    // See Replacement.stalled_nodes. Nodes with fewer entries are preferred.
+    std::vector<std::string> stalled_nodes;
+  };
+
   Placement(const ClusterState& state, const RepairOptions& options, uint64_t seed, TimePoint now);
 
-  // Returns a copy with a new id, or nothing if no node of `site` is eligible. `copy_bytes` is the size of a full
-  // learner. With `allows_backoff`, a repair falls back on nodes with a present or past delivery fault.
+  // Returns a copy with a new id, or nothing if no node of `site` is eligible.
   std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied,
-                                    uint64_t copy_bytes = 0, bool allows_backoff = false);
-  // Returns a replacement for a full copy on `source`, which is impaired, if a node that is not has space for it. The
+                                    const Constraints& constraints);
+  std::optional<pb::Copy> PlaceCopy(const std::string& site, Purpose purpose, NodeList occupied) {
+    return PlaceCopy(site, purpose, occupied, {});
+  }
+  // Returns a replacement for a full copy on `source`, if a node with space for it has a strictly lower DefectRank. The
   // copy counts do not matter. `purpose` is a move or kUrgentRepair for a voter, and a repair for a learner.
   std::optional<pb::Copy> PlaceForRelocation(const Node& source, Purpose purpose, NodeList occupied,
-                                             uint64_t copy_bytes, bool allows_backoff = false);
-  // True if a node of `source`'s site outside `occupied` can hold a repair of `copy_bytes`, and has a lower
-  // Candidate::GetFallbackRank than `source`.
-  [[nodiscard]] bool HasPreferredNode(const Node& source, Purpose purpose, NodeList occupied,
-                                      uint64_t copy_bytes) const;
+                                             const Constraints& constraints);
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.
   std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied, uint64_t copy_bytes);
   // True if `site` has free nodes, and none of them has the space that kRepair or kMove needs for `copy_bytes`.
@@ -80,6 +88,9 @@ class Placement {
     kDownAndUnproven
   };
 
+  // Lower is better: whether the node is impaired, its entries in Constraints::stalled_nodes, and its fallback rank.
+  using DefectRank = std::tuple<bool, ptrdiff_t, int>;
+
   struct Candidate {
     [[nodiscard]] double GetLoad(int added_count = 0) const { return (full_count + added_count) / relative_capacity; }
     [[nodiscard]] bool HasProvenDisk() const { return has_voter || (node->IsServing() && !lost_incarnation); }
@@ -92,6 +103,7 @@ class Placement {
     }
     // Repairs prefer the lowest: 1 if draining, 2 after a delivery fault, which may persist, 3 during one, else 0.
     [[nodiscard]] int GetFallbackRank() const;
+    [[nodiscard]] DefectRank GetDefectRank(const Constraints& constraints) const;
 
     const Node* node;
     Tier tier;
@@ -131,10 +143,9 @@ class Placement {
   static void DemoteUnprovenDisks(SiteCandidates& site);
   void SummarizeSite(SiteCandidates& site) const;
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate, Purpose purpose) const;
-  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, uint64_t copy_bytes,
-                                bool allows_backoff) const;
+  [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, const Constraints& constraints) const;
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
-                             uint64_t copy_bytes, bool allows_backoff = false);
+                             const Constraints& constraints);
   pb::Copy CreateCopyOnNode(const pb::NodeRecord& record, bool is_log_only);
   pb::Copy CreateCopy(Candidate& candidate, Purpose purpose, uint64_t copy_bytes);
 

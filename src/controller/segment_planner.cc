@@ -10,8 +10,16 @@
 namespace hexad::controller {
 namespace {
 
+using pb::Replacement;
+using Purpose = Placement::Purpose;
+
 // With a low `stall_timeout`, a learner still needs the time to connect to its peers.
-constexpr Duration kMinFillStallTimeout = 10s;
+constexpr Duration kMinProgressTimeout = 10s;
+// The progress timeout doubles with each earlier miss on the same node, at most this often.
+constexpr ptrdiff_t kMaxProgressTimeoutDoublingCount = 4;
+constexpr int kMaxStalledNodeCount = 16;
+// Once a voter's return has cancelled this many replacements, the next one runs to its end.
+constexpr uint32_t kMaxCancellationCount = 2;
 
 ptrdiff_t CountUndrainedNodes(const ClusterState& state, const std::string& site) {
   return std::ranges::count_if(state.GetNodes(), [&site](const auto& entry) {
@@ -74,15 +82,13 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
       edit_.promoted_learners &= ~log_only;
     }
   }
-  return BuildFeasibleMembership();
+  std::optional<pb::Membership> membership = BuildFeasibleMembership();
+  if (membership) membership->mutable_replacements()->Assign(replacements_.begin(), replacements_.end());
+  return membership;
 }
 
 int SegmentPlanner::CountFreeNodes(const std::string& site) const {
   return context_.placement.CountFreeNodes(site, occupied_);
-}
-
-MemberSet SegmentPlanner::SelectOnImpairedNodes(MemberSet members) const {
-  return health_.SelectMembers(members, [](const Member& member) { return member.node->IsImpaired(); });
 }
 
 MemberSet SegmentPlanner::SelectOnExhaustedNodes(MemberSet members) const {
@@ -94,17 +100,6 @@ MemberSet SegmentPlanner::SelectOnExhaustedNodes(MemberSet members) const {
 MemberSet SegmentPlanner::SelectWithDeliveryFault(MemberSet members) const {
   return health_.SelectMembers(members, [](const Member& member) { return member.node->HasDeliveryFault(); });
 }
-
-MemberSet SegmentPlanner::SelectStalledLearners(MemberSet learners) const {
-  return health_.SelectMembers(learners, [&](const Member& member) {
-    const Node& node = *member.node;
-    const auto entry = node.fill_stall_durations.find(member.copy->id());
-    return member.health == CopyHealth::kFilling && entry != node.fill_stall_durations.end() &&
-           node.status.transfers().empty() && entry->second >= std::max(options_.stall_timeout, kMinFillStallTimeout);
-  });
-}
-
-bool SegmentPlanner::IsRetiring(const Member& member) const { return controller::IsRetiring(segment_, member); }
 
 bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
   const Site& site = context_.state.GetSites().at(failed_node.record.site());
@@ -147,8 +142,8 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
   const auto get_rank = [&](size_t index) {
     const Member& member = health_.GetMembers()[index];
     return std::tuple(member.health > CopyHealth::kUnreachable, !member.node->HasDeliveryFault(),
-                      (exhausted & GetMemberBit(index)) == 0, (urgent & GetMemberBit(index)) == 0, !IsRetiring(member),
-                      !member.node->IsImpaired(), member.health);
+                      (exhausted & GetMemberBit(index)) == 0, (urgent & GetMemberBit(index)) == 0,
+                      !IsRetiring(segment_, member), !member.node->IsImpaired(), member.health);
   };
   MemberSet selected = 0;
   for (; count > 0 && selected != members; --count) {
@@ -171,8 +166,7 @@ bool SegmentPlanner::IsSiteUnusable(const std::string& site) const {
   });
   if (missing == 0 || (missing | SelectOnExhaustedNodes(voters)) != voters) return false;
   return !context_.placement.HasNodeWithSpace(site) ||
-         context_.placement.LacksSpace(site, Placement::Purpose::kRepair, occupied_,
-                                       EstimateCopyBytes(segment_, health_));
+         context_.placement.LacksSpace(site, Purpose::kRepair, occupied_, EstimateCopyBytes(segment_, health_));
 }
 
 SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
@@ -201,167 +195,203 @@ int SegmentPlanner::GetExtraVoterCount(bool is_log_only, int current_count) cons
   return extra_voter_policy_ == ExtraVoterPolicy::kRemove ? 0 : std::max(current_count, 0);
 }
 
+Replacement::Priority SegmentPlanner::ClassifyVoter(MemberSet voter, const Replacement& record) const {
+  const Member& member = GetMember(voter);
+  const bool is_down = member.health <= CopyHealth::kUnreachable || member.node->HasDeliveryFault();
+  const bool has_failed = (expired_ & voter) != 0;
+  const bool blocks_growth = SelectUrgentMoves(voter) != 0;
+  const bool is_retiring = IsRetiring(segment_, member);
+  if ((has_failed || (blocks_growth && SelectOnExhaustedNodes(voter) != 0)) && IsRepairUrgent(segment_, health_)) {
+    return Replacement::RESTORE_QUORUM;
+  }
+  if (has_failed) return Replacement::REPLACE_FAILED;
+  if (blocks_growth) return Replacement::RESTORE_GROWTH;
+  const bool is_vacated = std::ranges::count(segment_.membership.vacated_nodes(), member.copy->node()) > 0;
+  if (member.node->record.is_draining() || (is_retiring && is_vacated)) return Replacement::DRAIN;
+  if (member.node->IsImpaired() || (is_retiring && record.priority() > Replacement::REBALANCE)) {
+    return Replacement::EVACUATE;
+  }
+  if (is_retiring) return Replacement::REBALANCE;
+  return is_down ? Replacement::SUSPECT : Replacement::NONE;
+}
+
+std::vector<SegmentPlanner::Operation> SegmentPlanner::ListOperations(MemberSet voters, MemberSet learners) const {
+  std::vector<Operation> operations;
+  for (MemberSet rest = voters; rest != 0; rest &= ~operations.back().source) {
+    Operation& operation = operations.emplace_back(Operation{.source = SelectWorst(rest, 1)});
+    const Member& voter = GetMember(operation.source);
+    const auto& records = segment_.membership.replacements();
+    const auto record = std::ranges::find(records, voter.copy->id(), &Replacement::copy_id);
+    if (record != records.end()) operation.record = *record;
+    operation.record.set_copy_id(voter.copy->id());
+    operation.priority = ClassifyVoter(operation.source, operation.record);
+    operation.is_vacancy = voter.health <= CopyHealth::kUnreachable || voter.node->failures.IsCrashLoop();
+  }
+  const MemberSet moves = health_.SelectMembers(SelectUrgentMoves(voters & ~expired_),
+                                                [&](const Member& voter) { return IsRetiring(segment_, voter); });
+  const MemberSet first =
+      (learners & caught_up_) != 0 && ShouldMovePrecedeRepair(moves, learners & caught_up_) ? moves : 0;
+  std::ranges::stable_sort(operations, std::greater(), [first](const Operation& operation) {
+    return std::pair((operation.source & first) != 0, operation.priority);
+  });
+  return operations;
+}
+
 int SegmentPlanner::PlanFullCopies(const std::string& site) {
-  const MemberSet site_members = health_.SelectSite(site);
-  const MemberSet copies = site_members & segment_.rule.GetFullCopies();
+  const MemberSet copies = health_.SelectSite(site) & segment_.rule.GetFullCopies();
   const MemberSet voters = copies & segment_.voters;
-  const MemberSet expired = SelectExpiredFullCopies(site_members);
-  const MemberSet retiring = health_.SelectMembers(copies, [&](const Member& member) { return IsRetiring(member); });
-  const MemberSet down = health_.SelectMembers(copies, [](const Member& member) {
-    return member.health <= CopyHealth::kUnreachable || member.node->failures.IsCrashLoop() ||
-           member.node->HasDeliveryFault();
-  });
-  const int staying_count = CountMembers(voters & ~expired & ~retiring);
-  const int desired_count = kCopiesPerSite + GetExtraVoterCount(false, staying_count - kCopiesPerSite);
+  expired_ |= SelectExpiredFullCopies(health_.SelectSite(site));
+  const MemberSet learners = copies & segment_.learners & ~SelectUnusableLearners(copies & segment_.learners);
+  const int staying_count = CountMembers(
+      health_.SelectMembers(voters & ~expired_, [&](const Member& voter) { return !IsRetiring(segment_, voter); }));
+  int surplus_count = CountMembers(voters) - kCopiesPerSite - GetExtraVoterCount(false, staying_count - kCopiesPerSite);
+  std::vector<Operation> operations = ListOperations(voters, learners);
+  operations.resize(operations.size() + std::max(-surplus_count, 0), {.priority = Replacement::REPLACE_FAILED});
 
-  // Creating a learner takes an expired voter, but keeping one takes only a voter that is still down. A learner whose
-  // voter has returned is dropped, unless that voter is in a crash loop.
-  MemberSet learners = copies & segment_.learners & ~expired;
-  // A copy with a delivery fault is better than none, but no better than another such copy.
-  const int vacancy_count =
-      kCopiesPerSite - CountMembers(voters & (~down | SelectWithDeliveryFault(voters & health_.GetLiveMembers())));
-  const MemberSet faulty = health_.SelectMembers(copies & segment_.learners, [](const Member& member) {
-    return member.health > CopyHealth::kUnreachable && member.node->HasDeliveryFault();
-  });
-  if (CountMembers(learners & ~faulty) < vacancy_count) {
-    learners |= faulty;
-    caught_up_ |= faulty & caught_up_with_fault_;
-  }
-  // A learner on a draining node stays while writes need it. Once it is a voter, the drain moves it again.
-  if ((learners & retiring) != 0 && !IsRepairUrgent(segment_, health_)) learners &= ~retiring;
-  learners &= ~SelectLearnersWithoutSpace(learners);
-  const int useful_count = desired_count - CountMembers(voters & ~down & ~retiring);
-  learners &= ~SelectWorst(learners, CountMembers(learners) - useful_count);
-  const MemberSet fallback_copies = (retiring | expired) & ~caught_up_;
-  learners &= ~PlanFallbackReplacement(site, learners & fallback_copies);
-  edit_.dropped_learners |= copies & segment_.learners & ~learners;
-
-  const int missing_count = desired_count - staying_count - CountMembers(learners);
-  const int repair_count = desired_count - CountMembers(voters & ~expired) - CountMembers(learners);
-  const int unplaced_repair_count =
-      repair_count > 0 ? AddLearners(site, GetRepairPurpose(), repair_count, vacancy_count - CountMembers(learners))
-                       : 0;
-  const int unplaced_move_count =
-      AddLearners(site, GetMovePurpose(voters & retiring), missing_count - std::max(repair_count, 0));
-  const int unplaced_count = unplaced_repair_count + unplaced_move_count;
-  // The node of a failed voter is a better target than that of a fallback learner.
-  if (unplaced_repair_count > 0 || (learners & fallback_copies) != 0) DiscardFailedVoters(voters);
-  // `unplaced_move_count` may include these moves although they have a learner, which stays only while they continue.
-  const MemberSet urgent = learners != 0 ? SelectUrgentMoves(voters & retiring & ~expired) : 0;
-  if (unplaced_move_count > 0) RetainVotersWithoutSpace(site, voters & retiring & ~urgent);
-
-  const MemberSet promoted = learners & caught_up_;
-  edit_.promoted_learners |= promoted;
-  // No set of voters names a node twice, or the failure of that one node would cost its site both votes.
-  const MemberSet superseded = voters & health_.SelectMembersOnSameNodes(promoted);
-  const MemberSet others = voters & ~superseded;
-  const int excess_count = CountMembers(others | promoted) - desired_count;
-  const MemberSet moved =
-      urgent != 0 && ShouldMovePrecedeRepair(urgent, promoted) ? SelectWorst(others & urgent, excess_count) : 0;
-  edit_.removed_voters |= superseded | moved | SelectWorst(others & ~moved, excess_count - CountMembers(moved));
-  if (unplaced_count > 0 && CountFreeNodes(site) == 0) {
-    DiscardFailedVoters(voters);
-    // A drain has taken the destination of a move, and no other can appear until a node is added.
-    if ((voters & retiring) != 0 && CountUndrainedNodes(context_.state, site) <= kCopiesPerSite) {
-      edit_.retained_voters |= health_.SelectMembers(
-          voters & retiring & ~urgent, [](const Member& member) { return !member.node->record.is_draining(); });
+  MemberSet unassigned = learners;
+  int unplaced_count = 0;
+  // The first `surplus_count` voters leave without a replacement.
+  for (Operation& operation : std::span(operations).subspan(std::max(surplus_count, 0))) {
+    const size_t new_learner_count = edit_.new_learners.size();
+    const MemberSet target = operation.priority == Replacement::NONE ? 0 : ChooseTarget(operation, unassigned);
+    unassigned &= ~target;
+    if (target != 0) {
+      AdvanceOperation(site, operation, target);
+    } else if (operation.priority > Replacement::SUSPECT && !StartOperation(site, operation, unplaced_count == 0)) {
+      ++unplaced_count;
+      if ((operation.source & ~expired_) == 0 || CountFreeNodes(site) == 0) DiscardFailedVoters(site);
+      // An urgent move may have lent its learner to a repair, which keeps it only while the move continues.
+      if (operation.source != 0 && (learners == 0 || SelectUrgentMoves(operation.source) == 0) &&
+          ShouldAbandonMove(site, GetMember(operation.source))) {
+        edit_.retained_voters |= operation.source;
+      }
     }
+    if (operation.source == 0) continue;
+    Replacement& record = operation.record;
+    if (operation.priority == Replacement::NONE && record.priority() != Replacement::NONE) {
+      record.set_cancellation_count(record.cancellation_count() + 1);
+    }
+    const bool is_running =
+        target != 0 || edit_.new_learners.size() > new_learner_count ||
+        ((edit_.retained_voters & operation.source) == 0 && IsRetiring(segment_, GetMember(operation.source)));
+    record.set_priority(is_running ? operation.priority : Replacement::NONE);
+    if (is_running || record.cancellation_count() > 0 || !record.stalled_nodes().empty())
+      replacements_.push_back(record);
   }
-  if (const MemberSet impaired = SelectOnImpairedNodes(learners & ~promoted); impaired != 0) {
-    if (!RelocateCopy(site, impaired, /*allows_backoff=*/CountMembers(learners) <= vacancy_count))
-      DiscardFailedVoters(voters);
-  } else if (unplaced_count == 0) {
-    // Learners beyond the missing copies belong to voters that are down, and have not expired.
-    const MemberSet with_learner = missing_count < 0 ? down : 0;
-    RelocateCopy(site, SelectOnImpairedNodes(voters & ~expired & ~retiring & ~with_learner & ~edit_.removed_voters));
-  } else if (unplaced_repair_count > 0 && !HasIncomingFullCopy(site) && !IsRepairUrgent(segment_, health_)) {
-    // An urgent move needs less space than the repair that is waiting.
-    if (CountFreeNodes(site) > 0) RelocateCopy(site, SelectUrgentMoves(voters & ~expired & ~retiring));
+  edit_.dropped_learners |= copies & segment_.learners & (unassigned | ~learners);
+
+  // No set of voters names a node twice, or the failure of that one node would cost its site both votes.
+  const MemberSet promoted = copies & edit_.promoted_learners;
+  MemberSet removed = voters & health_.SelectMembersOnSameNodes(promoted);
+  surplus_count += CountMembers(promoted);
+  for (const Operation& operation : operations) {
+    if (CountMembers(removed) < surplus_count) removed |= operation.source;
   }
-  // Rebalancing is excluded: it would choose the stalled node again, and move copies for as long as the stall lasts.
-  const MemberSet leaving_voters = health_.SelectMembers(
-      voters, [](const Member& member) { return member.node->record.is_draining() || member.node->IsImpaired(); });
-  if (((voters & down) | leaving_voters) != 0) {
-    RelocateCopy(site, SelectStalledLearners(learners & ~promoted & ~SelectOnImpairedNodes(learners)));
-  }
+  edit_.removed_voters |= removed;
   return unplaced_count;
 }
 
-MemberSet SegmentPlanner::PlanFallbackReplacement(const std::string& site, MemberSet learners) {
-  if (learners == 0) return 0;
-  const MemberSet learner = SelectWorst(learners, 1);
-  const auto has_preferred_node = [&](Placement::NodeList occupied) {
-    return context_.placement.HasPreferredNode(*health_.GetMembers()[std::countr_zero(learner)].node,
-                                               GetRepairPurpose(), occupied, EstimateCopyBytes(segment_, health_));
-  };
-  if (has_preferred_node(occupied_)) return learner;
-  for (MemberSet log_only = health_.SelectSite(site) & ~segment_.rule.GetFullCopies(); log_only != 0;
-       log_only &= log_only - 1) {
-    const size_t index = std::countr_zero(log_only);
-    std::vector<const Node*> other_nodes(occupied_.begin(), occupied_.end());
-    std::erase(other_nodes, health_.GetMembers()[index].node);
-    MembershipEdit removal;
-    removal.removed_voters = segment_.voters & GetMemberBit(index);
-    if (has_preferred_node(other_nodes) &&
-        (!removal.ChangesVoters() || CanFinishJoint(context_.state, ApplyEdit(segment_, removal)))) {
-      evicted_ |= GetMemberBit(index);
-      break;
-    }
-  }
-  return 0;
+MemberSet SegmentPlanner::ChooseTarget(const Operation& operation, MemberSet learners) const {
+  const MemberSet reachable =
+      health_.SelectMembers(learners, [](const Member& learner) { return learner.health > CopyHealth::kUnreachable; });
+  MemberSet usable = (learners & ~expired_) | (operation.is_vacancy ? SelectWithDeliveryFault(reachable) : 0);
+  if ((usable & caught_up_) != 0) usable &= caught_up_;
+  return usable & ~SelectWorst(usable, CountMembers(usable) - 1);
 }
 
-bool SegmentPlanner::RelocateCopy(const std::string& site, MemberSet copies, bool allows_backoff) {
-  if (copies == 0 || health_.GetMembers().size() + edit_.new_learners.size() >= kMaxMemberCount) {
-    return false;
+Placement::Constraints SegmentPlanner::GetConstraints(const Operation& operation) const {
+  const auto& stalled_nodes = operation.record.stalled_nodes();
+  return {EstimateCopyBytes(segment_, health_), operation.is_vacancy, {stalled_nodes.begin(), stalled_nodes.end()}};
+}
+
+bool SegmentPlanner::StartOperation(const std::string& site, Operation& operation, bool may_evict) {
+  const Purpose purpose = operation.priority >= Replacement::REPLACE_FAILED   ? GetRepairPurpose()
+                          : operation.priority == Replacement::RESTORE_GROWTH ? Purpose::kUrgentMove
+                                                                              : Purpose::kMove;
+  const bool is_retiring = operation.source != 0 && IsRetiring(segment_, GetMember(operation.source));
+  // A voter on an impaired node is still useful, so it retires only once a better node is found.
+  if ((operation.source & ~expired_) != 0 && !is_retiring) {
+    if (RelocateCopy(*GetMember(operation.source).node, purpose, GetConstraints(operation), may_evict)) {
+      RecordProbe("controller.relocate_voter");
+      edit_.retiring_voters |= operation.source;
+    }
+    return true;
   }
-  const MemberSet log_only = health_.SelectSite(site) & ~segment_.rule.GetFullCopies();
+  if (!CanAddLearner()) return false;
+  std::optional<pb::Copy> copy = context_.placement.PlaceCopy(site, purpose, occupied_, GetConstraints(operation));
+  if (!copy) return false;
+  AddLearner(*std::move(copy));
+  if (!is_retiring && operation.record.cancellation_count() >= kMaxCancellationCount) {
+    RecordProbe("controller.replacement_made_final");
+    edit_.retiring_voters |= operation.source;
+  }
+  return true;
+}
+
+void SegmentPlanner::AdvanceOperation(const std::string& site, Operation& operation, MemberSet target) {
+  if (operation.is_vacancy) caught_up_ |= target & caught_up_with_fault_;
+  if ((target & caught_up_) != 0) {
+    edit_.promoted_learners |= target;
+    return;
+  }
+  const Member& learner = GetMember(target);
+  const bool has_defect = learner.node->IsImpaired() || learner.node->record.is_draining() || (target & expired_) != 0;
+  const bool is_stalled = HasMissedDeadline(operation, learner);
+  if (!has_defect && !is_stalled) return;
+  Placement::Constraints constraints = GetConstraints(operation);
+  if (is_stalled) constraints.stalled_nodes.push_back(learner.copy->node());
+  // The node of a failed voter may be a better one.
+  if (!RelocateCopy(*learner.node, GetRepairPurpose(), constraints, /*may_evict=*/true))
+    return DiscardFailedVoters(site);
+  RecordProbe("controller.relocate_learner");
+  edit_.dropped_learners |= target;
+  auto& stalled_nodes = *operation.record.mutable_stalled_nodes();
+  stalled_nodes.Assign(constraints.stalled_nodes.begin(), constraints.stalled_nodes.end());
+  if (stalled_nodes.size() > kMaxStalledNodeCount) stalled_nodes.DeleteSubrange(0, 1);
+}
+
+bool SegmentPlanner::HasMissedDeadline(const Operation& operation, const Member& learner) const {
+  // The next rebalancing would choose the stalled node again, and move copies for as long as the stall lasts.
+  if (operation.source == 0 || operation.priority <= Replacement::REBALANCE) return false;
+  const ptrdiff_t miss_count = std::ranges::count(operation.record.stalled_nodes(), learner.copy->node());
+  const Duration timeout = std::max(options_.stall_timeout, kMinProgressTimeout) *
+                           (1 << std::min(miss_count, kMaxProgressTimeoutDoublingCount));
+  const TimePoint progress_time =
+      std::max({segment_.learner_start_times.at(learner.copy->id()), learner.node->liveness_since,
+                learner.node->fill_progress.GetLastProgressTime()});
+  return learner.health == CopyHealth::kFilling && context_.now - progress_time >= timeout;
+}
+
+bool SegmentPlanner::RelocateCopy(const Node& source, Purpose purpose, const Placement::Constraints& constraints,
+                                  bool may_evict) {
+  if (!CanAddLearner()) return false;
+  if (std::optional<pb::Copy> copy = context_.placement.PlaceForRelocation(source, purpose, occupied_, constraints)) {
+    AddLearner(*std::move(copy));
+    return true;
+  }
+  const MemberSet log_only = health_.SelectSite(source.record.site()) & ~segment_.rule.GetFullCopies();
+  if (log_only == 0 || !may_evict || (log_only & evicted_) != 0) return false;
   const auto select_log_only_on = [&](const Node* node) {
     return health_.SelectMembers(log_only, [&](const Member& member) { return member.node == node; });
   };
-  const uint64_t copy_bytes = EstimateCopyBytes(segment_, health_);
-  for (; copies != 0; copies &= copies - 1) {
-    const size_t index = std::countr_zero(copies);
-    const Node& source = *health_.GetMembers()[index].node;
-    const bool is_voter = (segment_.voters & GetMemberBit(index)) != 0;
-    const Placement::Purpose purpose = is_voter ? GetMovePurpose(GetMemberBit(index)) : GetRepairPurpose();
-    if (std::optional<pb::Copy> copy =
-            context_.placement.PlaceForRelocation(source, purpose, occupied_, copy_bytes, allows_backoff)) {
-      RecordProbe(is_voter ? "controller.relocate_voter" : "controller.relocate_learner");
-      (is_voter ? edit_.retiring_voters : edit_.dropped_learners) |= GetMemberBit(index);
-      AddLearner(*std::move(copy));
-      return true;
-    }
-    if (log_only == 0) continue;
-    std::vector<const Node*> other_nodes(occupied_.begin(), occupied_.end());
-    std::erase_if(other_nodes, select_log_only_on);
-    // The copy is placed in a later step. This one reserves the node, so that it loses only as many log-only copies as
-    // it can take full ones.
-    if (const auto copy =
-            context_.placement.PlaceForRelocation(source, purpose, other_nodes, copy_bytes, allows_backoff)) {
-      RecordProbe("controller.evict_log_only");
-      evicted_ |= select_log_only_on(&context_.state.GetNodes().at(copy->node()));
-      return true;
-    }
+  std::vector<const Node*> other_nodes(occupied_.begin(), occupied_.end());
+  std::erase_if(other_nodes, select_log_only_on);
+  // The copy is placed in a later step. This one reserves the node, so that it loses only as many log-only copies as
+  // it can take full ones.
+  if (const auto copy = context_.placement.PlaceForRelocation(source, purpose, other_nodes, constraints)) {
+    RecordProbe("controller.evict_log_only");
+    evicted_ |= select_log_only_on(&context_.state.GetNodes().at(copy->node()));
   }
   return false;
 }
 
-void SegmentPlanner::DiscardFailedVoters(MemberSet voters) {
-  edit_.discarded_voters |= voters & SelectDiscardableVoters(segment_, health_);
+void SegmentPlanner::DiscardFailedVoters(const std::string& site) {
+  edit_.discarded_voters |=
+      health_.SelectSite(site) & segment_.rule.GetFullCopies() & SelectDiscardableVoters(segment_, health_);
 }
 
-Placement::Purpose SegmentPlanner::GetRepairPurpose() const {
-  return IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair : Placement::Purpose::kRepair;
-}
-
-Placement::Purpose SegmentPlanner::GetMovePurpose(MemberSet voters) const {
-  if (health_.SelectMembers(voters, [](const Member& member) { return member.node->IsLowOnSpace(); }) == 0 ||
-      !IsGrowthBlocked(segment_, health_)) {
-    return Placement::Purpose::kMove;
-  }
-  return SelectOnExhaustedNodes(voters) != 0 && IsRepairUrgent(segment_, health_) ? Placement::Purpose::kUrgentRepair
-                                                                                  : Placement::Purpose::kUrgentMove;
+Purpose SegmentPlanner::GetRepairPurpose() const {
+  return IsRepairUrgent(segment_, health_) ? Purpose::kUrgentRepair : Purpose::kRepair;
 }
 
 MemberSet SegmentPlanner::SelectUrgentMoves(MemberSet voters) const {
@@ -382,24 +412,23 @@ bool SegmentPlanner::ShouldMovePrecedeRepair(MemberSet moving_voters, MemberSet 
   return with_repair_space == 0 && !IsRepairUrgent(segment_, health_) && ends_refusal;
 }
 
-MemberSet SegmentPlanner::SelectLearnersWithoutSpace(MemberSet learners) const {
+MemberSet SegmentPlanner::SelectUnusableLearners(MemberSet learners) const {
+  // While writes need it, a learner stays even on a draining node. Once it is a voter, the drain moves it again.
   if (learners == 0 || IsRepairUrgent(segment_, health_)) return 0;
   const bool has_urgent_move = HasUrgentMove(segment_, health_);
   return health_.SelectMembers(learners, [&](const Member& member) {
-    return member.health == CopyHealth::kFilling && !has_urgent_move ? member.node->LacksLearnerSpace()
-                                                                     : member.node->IsLowOnSpace();
+    const bool needs_margin = member.health == CopyHealth::kFilling && !has_urgent_move;
+    return member.node->record.is_draining() ||
+           (needs_margin ? member.node->LacksLearnerSpace() : member.node->IsLowOnSpace());
   });
 }
 
-void SegmentPlanner::RetainVotersWithoutSpace(const std::string& site, MemberSet retiring_voters) {
-  if (!context_.placement.LacksSpace(site, Placement::Purpose::kMove, occupied_,
-                                     EstimateCopyBytes(segment_, health_))) {
-    return;
-  }
-  edit_.retained_voters |= health_.SelectMembers(retiring_voters, [&](const Member& member) {
-    return !member.node->record.is_draining() &&
-           std::ranges::count(segment_.membership.vacated_nodes(), member.copy->node()) == 0;
-  });
+bool SegmentPlanner::ShouldAbandonMove(const std::string& site, const Member& voter) const {
+  if (!IsRetiring(segment_, voter) || voter.node->record.is_draining()) return false;
+  // A drain has taken the destination, and no other can appear until a node is added.
+  if (CountFreeNodes(site) == 0 && CountUndrainedNodes(context_.state, site) <= kCopiesPerSite) return true;
+  return std::ranges::count(segment_.membership.vacated_nodes(), voter.copy->node()) == 0 &&
+         context_.placement.LacksSpace(site, Purpose::kMove, occupied_, EstimateCopyBytes(segment_, health_));
 }
 
 bool SegmentPlanner::HasIncomingFullCopy(const std::string& site) const {
@@ -415,11 +444,12 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
     return;
   }
   MemberSet voters = health_.SelectMembers(copies & segment_.voters & ~evicted_, [&](const Member& member) {
-    return !IsRetiring(member) && !context_.IsExpired(member, options_.stall_timeout, 0s) &&
+    return !IsRetiring(segment_, member) && !context_.IsExpired(member, options_.stall_timeout, 0s) &&
            !member.node->failures.IsCrashLoop();
   });
   MemberSet learners = health_.SelectMembers(copies & segment_.learners & ~evicted_, [&](const Member& member) {
-    return !IsRetiring(member) && member.health > CopyHealth::kUnreachable && !member.node->HasDeliveryFault();
+    return !IsRetiring(segment_, member) && member.health > CopyHealth::kUnreachable &&
+           !member.node->HasDeliveryFault();
   });
 
   // Full copies have priority for nodes. The only spare node stays free: with three full copies left, a log-only
@@ -438,7 +468,10 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   // A learner on the node of a lost full voter waits until that one has been replaced.
   edit_.promoted_learners |=
       learners & caught_up_ & ~health_.SelectMembersOnSameNodes(segment_.voters & ~edit_.removed_voters);
-  AddLearners(site, Placement::Purpose::kLogOnly, desired_count - CountMembers(voters | learners));
+  for (int count = CountMembers(voters | learners); count < desired_count && CanAddLearner(); ++count) {
+    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(site, Purpose::kLogOnly, occupied_);
+    if (copy) AddLearner(*std::move(copy));
+  }
 }
 
 void SegmentPlanner::PlanRebalancing() {
@@ -462,19 +495,6 @@ void SegmentPlanner::PlanRebalancing() {
       return;
     }
   }
-}
-
-int SegmentPlanner::AddLearners(const std::string& site, Placement::Purpose purpose, int count, int backoff_count) {
-  for (; count > 0 && health_.GetMembers().size() + edit_.new_learners.size() < kMaxMemberCount; --count) {
-    std::optional<pb::Copy> copy = context_.placement.PlaceCopy(
-        site, purpose, occupied_, EstimateCopyBytes(segment_, health_), /*allows_backoff=*/backoff_count > 0);
-    --backoff_count;
-    if (!copy) {
-      break;
-    }
-    AddLearner(*std::move(copy));
-  }
-  return std::max(count, 0);
 }
 
 void SegmentPlanner::AddLearner(pb::Copy copy) {

@@ -9,8 +9,11 @@
 
 namespace hexad::controller {
 
-// Plans the next step of one segment. It compares the membership with what it should be, and remembers nothing of
-// why an earlier step was taken, so any controller resumes any change. It belongs to the controller's loop.
+// Plans the next step of one segment. Each full voter that should leave has one operation, and a site's operations get
+// its learners and free nodes in the order of pb::Replacement::Priority. A learner leaves only when no operation can
+// use it, or for a node with a strictly lower defect rank, so the plan converges. The operations are stored in the
+// membership, so any controller resumes any change. It belongs to the controller's loop.
+// See journal/decisions/replacement_planner.md.
 class SegmentPlanner {
  public:
   SegmentPlanner(const PlanningContext& context, Segment& segment);
@@ -24,13 +27,22 @@ class SegmentPlanner {
 
   enum class ExtraVoterPolicy { kAdd, kKeep, kRemove };
 
+  struct Operation {
+    // The voter to replace, or 0 for an extra voter.
+    MemberSet source = 0;
+    pb::Replacement::Priority priority = pb::Replacement::NONE;
+    // The source is of no use, so a learner on a node with a delivery fault is an improvement.
+    bool is_vacancy = false;
+    pb::Replacement record;
+  };
+
+  // The first of `members`.
+  [[nodiscard]] const Member& GetMember(MemberSet members) const {
+    return health_.GetMembers()[std::countr_zero(members)];
+  }
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
-  [[nodiscard]] MemberSet SelectOnImpairedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
-  // Those of `learners` whose Node::fill_stall_durations have reached `stall_timeout` and 10 s, unless a transfer runs.
-  [[nodiscard]] MemberSet SelectStalledLearners(MemberSet learners) const;
-  [[nodiscard]] bool IsRetiring(const Member& member) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.
   [[nodiscard]] bool IsFailureSpreading(const Node& failed_node) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;
@@ -41,36 +53,42 @@ class SegmentPlanner {
   ExtraVoterPolicy ChooseExtraVoterPolicy();
   [[nodiscard]] int GetExtraVoterCount(bool is_log_only, int current_count) const;
 
+  [[nodiscard]] pb::Replacement::Priority ClassifyVoter(MemberSet voter, const pb::Replacement& record) const;
+  // One for each of `voters`, the highest priority first.
+  [[nodiscard]] std::vector<Operation> ListOperations(MemberSet voters, MemberSet learners) const;
   // Returns how many full copies the site needs and has no node for.
   int PlanFullCopies(const std::string& site);
-  // Starts to replace one of `copies`, which are full copies in `site`, if another node can take it.
-  // A log-only copy on that node leaves first. Returns false if no copy can be replaced.
-  // `allows_backoff`: see Placement::PlaceCopy.
-  bool RelocateCopy(const std::string& site, MemberSet copies, bool allows_backoff = false);
-  // `learners` are full copies in `site` whose nodes are draining or have a delivery fault. Returns one to drop, if a
-  // preferred node is free. Otherwise returns 0, and evicts a removable log-only copy from a preferred node.
-  MemberSet PlanFallbackReplacement(const std::string& site, MemberSet learners);
-  // Frees the nodes of the failed ones of `voters` for their replacements.
-  void DiscardFailedVoters(MemberSet voters);
+  // The best of `learners` that `operation` can use, or 0.
+  [[nodiscard]] MemberSet ChooseTarget(const Operation& operation, MemberSet learners) const;
+  [[nodiscard]] Placement::Constraints GetConstraints(const Operation& operation) const;
+  // Adds a learner for `operation`. Returns false if it has to wait for a node.
+  bool StartOperation(const std::string& site, Operation& operation, bool may_evict);
+  // Promotes `target`, or replaces it if it has missed its progress deadline or its node has a defect.
+  void AdvanceOperation(const std::string& site, Operation& operation, MemberSet target);
+  [[nodiscard]] bool HasMissedDeadline(const Operation& operation, const Member& learner) const;
+  // Adds a learner in place of a full copy on `source`, if a better node is free. Otherwise returns false, and with
+  // `may_evict` removes a log-only copy from such a node.
+  bool RelocateCopy(const Node& source, Placement::Purpose purpose, const Placement::Constraints& constraints,
+                    bool may_evict);
+  // Frees the nodes of the failed full voters of `site` for their replacements.
+  void DiscardFailedVoters(const std::string& site);
   [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
-  // The move of `voters` is urgent if their lack of space makes the writer refuse commits.
-  [[nodiscard]] Placement::Purpose GetMovePurpose(MemberSet voters) const;
-  // Those of `voters`, which are full copies, whose moves are urgent in that sense.
+  // Those of `voters`, which are full copies, whose lack of space makes the writer refuse commits.
   [[nodiscard]] MemberSet SelectUrgentMoves(MemberSet voters) const;
   // True if `learners`, which have caught up, should replace a low voter before any other: their nodes lack
   // the space that a repair needs, and two low voters would still refuse commits after it.
   [[nodiscard]] bool ShouldMovePrecedeRepair(MemberSet moving_voters, MemberSet learners) const;
-  // Those of `learners`, which are full copies, that must give their disk space back to keep their nodes from being
-  // low.
-  [[nodiscard]] MemberSet SelectLearnersWithoutSpace(MemberSet learners) const;
-  // Abandons the moves of `retiring_voters` that no operator has requested, if no node of `site` has space for them.
-  void RetainVotersWithoutSpace(const std::string& site, MemberSet retiring_voters);
+  // Those of `learners`, which are full copies, that must leave nodes that are draining or would become low on space.
+  [[nodiscard]] MemberSet SelectUnusableLearners(MemberSet learners) const;
+  // True if no node of `site` can become free for the move of `voter`.
+  [[nodiscard]] bool ShouldAbandonMove(const std::string& site, const Member& voter) const;
   void PlanLogOnlyCopies(const std::string& site, int unplaced_full_count);
   // Whether `site` has a full learner after this edit, or a log-only copy is evicted for one.
   [[nodiscard]] bool HasIncomingFullCopy(const std::string& site) const;
   void PlanRebalancing();
-  // Returns how many of the `count` learners found no node. The first `backoff_count` may use nodes in backoff.
-  int AddLearners(const std::string& site, Placement::Purpose purpose, int count, int backoff_count = 0);
+  [[nodiscard]] bool CanAddLearner() const {
+    return health_.GetMembers().size() + edit_.new_learners.size() < kMaxMemberCount;
+  }
   void AddLearner(pb::Copy copy);
   [[nodiscard]] std::optional<pb::Membership> BuildFeasibleJoint() const;
   std::optional<pb::Membership> BuildFeasibleMembership();
@@ -84,10 +102,14 @@ class SegmentPlanner {
   MemberSet caught_up_ = 0;
   // Members that have caught up, but are excluded from `caught_up_` by a delivery fault.
   MemberSet caught_up_with_fault_ = 0;
+  // The full copies that should be replaced now.
+  MemberSet expired_ = 0;
   // Log-only copies whose nodes a full copy needs.
   MemberSet evicted_ = 0;
   ExtraVoterPolicy extra_voter_policy_ = ExtraVoterPolicy::kKeep;
   MembershipEdit edit_;
+  // The records of the next membership.
+  std::vector<pb::Replacement> replacements_;
 };
 
 }  // namespace hexad::controller

@@ -54,7 +54,6 @@ add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
-hexad_add_known_issues(simulated_cluster_test CrashLoopRestartsMoveInSiteOutage)
 hexad_add_known_issues(simulated_cluster_test
   CommitLargerThanRedoMemoryDelaysOthers FailoverExpiresSnapshotOfLateReplica
   LargeCommitOnSlowLinksDeposesWriter

@@ -124,8 +124,8 @@ TEST_P(RepairProgressTest, ReplacementOutlastsRestartsOfCrashLoopingNodeWithSite
               [](Scenario& scenario) { EXPECT_TRUE(ReplaceCrashingVoterWithSiteDown(scenario, 300ms)); });
 }
 
-// An uptime above `replacement_delay` clears the node's failures, so each return drops the learner.
-TEST(KnownIssueTest, DISABLED_CrashLoopRestartsMoveInSiteOutage) {
+// An uptime above `replacement_delay` clears the node's failures, so it is in no crash loop.
+TEST(RepairTargetTest, ReplacementOutlastsRareRestartsWithSiteDown) {
   ExpectNoViolations([](uint64_t seed_count, bool has_long_uptime) {
     const ClusterConfiguration configuration = CreateConfiguration(4);
     const Duration uptime = has_long_uptime ? 2 * configuration.controller.repair.replacement_delay : 300ms;

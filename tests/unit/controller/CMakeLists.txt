@@ -1,10 +1,8 @@
 hexad_add_test(controller_test
-  SOURCES controller_test.cc fake_cluster.cc lag_status_test.cc log_segment_test.cc planning_test.cc
+  SOURCES controller_test.cc convergence_test.cc fake_cluster.cc lag_status_test.cc log_segment_test.cc planning_test.cc
   LIBRARIES hexad_controller hexad_simulation)
 add_test(NAME KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected
   COMMAND controller_test --gtest_also_run_disabled_tests --gtest_filter=*ThirdSiteRepairsIfTwoSitesAreDisconnected)
 set_tests_properties(KnownIssue.RepairWaitsWhileTwoSitesAreDisconnected PROPERTIES
   PASS_REGULAR_EXPRESSION "no repair while two sites are disconnected")
-hexad_add_known_issues(controller_test
-  FailingTransfersHideStalledLearner LogOnlyVoterBlocksMoveOfStalledLearner StalledLearnerBlocksCopyReplace
-  StalledLearnerWithPagesStays UrgentRepairReturnsToStalledNode UrgentRepairPrefersDrainingNodeToBackoff)
+hexad_add_known_issues(controller_test LogOnlyVoterBlocksMoveOfStalledLearner)

@@ -400,11 +400,11 @@ void ExpectStalledLearnerMoves(bool (StalledLearnerScenario::*check_move)(bool))
   });
 }
 
-TEST(KnownIssueTest, DISABLED_StalledLearnerWithPagesStays) {
+TEST(ProgressDeadlineTest, LearnerMovesAlthoughItHasPages) {
   ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveWithPages);
 }
 
-TEST(KnownIssueTest, DISABLED_FailingTransfersHideStalledLearner) {
+TEST(ProgressDeadlineTest, LearnerMovesAlthoughTransfersKeepStarting) {
   ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveWithFailingTransfers);
 }
 
@@ -412,11 +412,11 @@ TEST(KnownIssueTest, DISABLED_LogOnlyVoterBlocksMoveOfStalledLearner) {
   ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveDuringSiteOutage);
 }
 
-TEST(KnownIssueTest, DISABLED_UrgentRepairReturnsToStalledNode) {
+TEST(ProgressDeadlineTest, LearnerMovesToDrainingNodeAndStaysThere) {
   ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckUrgentMoveToDrainingNode);
 }
 
-TEST(KnownIssueTest, DISABLED_StalledLearnerBlocksCopyReplace) {
+TEST(ProgressDeadlineTest, LearnerMovesDuringCopyReplace) {
   ExpectStalledLearnerMoves(&StalledLearnerScenario::CheckMoveOfLiveCopy);
 }
 
@@ -447,27 +447,25 @@ TEST_F(StalledLearnerTest, MovesDuringDrainButNotDuringRebalancing) {
   EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
 }
 
-TEST_F(StalledLearnerTest, StaysIfItHasPages) {
-  RepeatLearnerReply(2 * options_.repair.stall_timeout,
-                     [](pb::NodeStatus& status) { status.mutable_copies(0)->set_size_bytes(1); });
-  EXPECT_FALSE(Plan());
-}
-
-TEST_F(StalledLearnerTest, StaysWhileItsNodeRunsATransfer) {
+TEST_F(StalledLearnerTest, StaysWhileATransferOfItsNodeAdvances) {
   RepeatLearnerReply(2 * options_.repair.stall_timeout, [](pb::NodeStatus& status) {
-    if (status.transfers().empty()) status.add_transfers()->set_segment(1);
+    if (status.transfers().empty()) {
+      status.add_copies()->set_segment(1);
+      status.add_transfers()->set_segment(1);
+    }
+    status.mutable_transfers(0)->set_copied_bytes(status.transfers(0).copied_bytes() + 1);
   });
   EXPECT_FALSE(Plan());
-  RepeatLearnerReply(1s, [](pb::NodeStatus& status) { status.clear_transfers(); });
+  RepeatLearnerReply(options_.repair.stall_timeout - 1s, [](pb::NodeStatus& status) { status.clear_transfers(); });
   EXPECT_FALSE(Plan());
 }
 
-TEST_F(StalledLearnerTest, MovesBetweenFailingTransfers) {
+TEST_F(StalledLearnerTest, MovesIfItsTransfersRepeatTheSamePages) {
   const auto toggle_transfer = [](pb::NodeStatus& status) {
-    if (status.transfers().empty()) return status.add_transfers()->set_segment(0);
+    if (status.transfers().empty()) return status.add_transfers()->set_copied_bytes(100);
     status.clear_transfers();
   };
-  RepeatLearnerReply(2 * options_.repair.stall_timeout + 1s, toggle_transfer);
+  RepeatLearnerReply(options_.repair.stall_timeout, toggle_transfer);
   EXPECT_FALSE(Plan());
   RepeatLearnerReply(1s, toggle_transfer);
   EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
@@ -500,8 +498,9 @@ TEST_F(PlanningTest, LogOnlyVoterIsEvictedForUrgentLearnerOnDrainingNode) {
   Report({"b3"}, {.scl = 10});
   now_ += options_.repair.stall_timeout;
   ASSERT_EQ(ApplyNextMembership().next_voters_size(), 7);
-  ASSERT_EQ(ApplyNextMembership().voters_size(), 7);
-  EXPECT_THAT(ListNodes(ApplyNextMembership().learners()), ElementsAre("b4"));
+  const Names voters = ListNodes(ApplyNextMembership().voters());
+  ASSERT_EQ(voters.size(), 7);
+  EXPECT_THAT(ListNodes(ApplyNextMembership().learners()), ElementsAre(voters.back() == "b5" ? "b4" : "b5"));
 }
 
 TEST_F(PlanningTest, UrgentLearnerStaysOnDrainingNodeIfLogOnlyVoterIsNotRemovable) {
@@ -580,7 +579,7 @@ class DrainingNodeScenario : public PlanningTest {
 };
 
 // See journal/bugs/urgent_repair_prefers_draining_node_to_backoff.md.
-TEST(KnownIssueTest, DISABLED_UrgentRepairPrefersDrainingNodeToBackoff) {
+TEST(ProgressDeadlineTest, LearnerLeavesDrainingNodeForNodeInBackoff) {
   simulation::ExpectRequirement([](uint64_t seed, bool is_in_backoff) {
     return DrainingNodeScenario().CheckRepairUsesHealthyNode(seed, /*fault_count=*/is_in_backoff ? 3 : 0, 60s);
   });
