@@ -101,6 +101,12 @@ MemberSet SegmentPlanner::SelectWithDeliveryFault(MemberSet members) const {
   return health_.SelectMembers(members, [](const Member& member) { return member.node->HasDeliveryFault(); });
 }
 
+MemberSet SegmentPlanner::SelectDownMembers(MemberSet members) const {
+  return health_.SelectMembers(members, [](const Member& member) {
+    return member.health <= CopyHealth::kUnreachable || member.node->HasDeliveryFault();
+  });
+}
+
 bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
   const Site& site = context_.state.GetSites().at(failed_node.record.site());
   return context_.now - site.last_failure_time < context_.options.node_timeout &&
@@ -197,7 +203,6 @@ int SegmentPlanner::GetExtraVoterCount(bool is_log_only, int current_count) cons
 
 Replacement::Priority SegmentPlanner::ClassifyVoter(MemberSet voter, const Replacement& record) const {
   const Member& member = GetMember(voter);
-  const bool is_down = member.health <= CopyHealth::kUnreachable || member.node->HasDeliveryFault();
   const bool has_failed = (expired_ & voter) != 0;
   const bool blocks_growth = SelectUrgentMoves(voter) != 0;
   const bool is_retiring = IsRetiring(segment_, member);
@@ -212,7 +217,7 @@ Replacement::Priority SegmentPlanner::ClassifyVoter(MemberSet voter, const Repla
     return Replacement::EVACUATE;
   }
   if (is_retiring) return Replacement::REBALANCE;
-  return is_down ? Replacement::SUSPECT : Replacement::NONE;
+  return SelectDownMembers(voter) != 0 ? Replacement::SUSPECT : Replacement::NONE;
 }
 
 std::vector<SegmentPlanner::Operation> SegmentPlanner::ListOperations(MemberSet voters, MemberSet learners) const {
@@ -229,8 +234,11 @@ std::vector<SegmentPlanner::Operation> SegmentPlanner::ListOperations(MemberSet 
   }
   const MemberSet moves = health_.SelectMembers(SelectUrgentMoves(voters & ~expired_),
                                                 [&](const Member& voter) { return IsRetiring(segment_, voter); });
-  const MemberSet first =
-      (learners & caught_up_) != 0 && ShouldMovePrecedeRepair(moves, learners & caught_up_) ? moves : 0;
+  // A learner that has caught up replaces a voter that is down, even briefly, before one that still counts.
+  MemberSet first = 0;
+  if (const MemberSet ready = learners & caught_up_; ready != 0) {
+    first = ShouldMovePrecedeRepair(moves, ready) ? moves : SelectDownMembers(voters);
+  }
   std::ranges::stable_sort(operations, std::greater(), [first](const Operation& operation) {
     return std::pair((operation.source & first) != 0, operation.priority);
   });

@@ -43,6 +43,7 @@ class SegmentPlanner {
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
   [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
   [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
+  [[nodiscard]] MemberSet SelectDownMembers(MemberSet members) const;
   // True while nodes of its site keep failing, for at most `replacement_delay`.
   [[nodiscard]] bool IsFailureSpreading(const Node& failed_node) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;

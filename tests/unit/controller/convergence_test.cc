@@ -1,5 +1,6 @@
 // A property of the planner: under any lasting faults, a segment settles after a bounded number of memberships.
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
 #include <set>
@@ -152,6 +153,7 @@ class ModelCluster {
 };
 
 TEST(ConvergenceTest, LastingFaultsNeedBoundedNumberOfMemberships) {
+  spdlog::set_level(spdlog::level::off);
   int replacement_count = 0;
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     ModelCluster cluster(seed);

@@ -993,6 +993,14 @@ TEST_F(PlanningTest, LearnerOfUrgentMoveReplacesDeadVoterIfOnlyOneVoterIsLow) {
   EXPECT_THAT(FinishChanges(), ElementsAre("a1", "b1", "b2", "c1", "c2", "a3"));
 }
 
+TEST_F(PlanningTest, LearnerOfIneffectiveMoveReplacesVoterThatHasJustFailed) {
+  SetUpTwoLowVotersAndDeadVoter(1000);
+  ReportSpaceLevel("c1", pb::SPACE_LOW);
+  Report({"a2"}, {.scl = 100});
+  Kill("a2");
+  EXPECT_THAT(FinishChanges(), ElementsAre("a1", "b1", "b2", "c1", "c2", "a3"));
+}
+
 TEST_F(PlanningTest, UrgentMoveUsesLargeDiskWithSmallAvailableShare) {
   SetUpOutageWithSmallSpareNode();
   pb::NodeStatus status = state_.GetNodes().at("b3").status;
