@@ -43,6 +43,7 @@ hexad_add_test(simulated_cluster_test
           log_only_base_test.cc
           log_path_test.cc
           log_recovery_test.cc
+          verification_progress_test.cc
           membership_announcement_test.cc
           quorum_known_issues_test.cc volume_known_issues_test.cc
   LIBRARIES hexad_simulated_cluster)
@@ -66,4 +67,3 @@ hexad_add_known_issues(simulated_cluster_test
 # With about one seed in eight, a commit still gets through.
 set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES
   PASS_REGULAR_EXPRESSION "violated with (every seed|some seeds)")
-hexad_add_known_issues(simulated_cluster_test DiskThatReturnsDuringAcceptedLossFailsEveryCopy)
