@@ -35,3 +35,24 @@ began after two minutes, so the sample covers only the start of the queue.
 | A timer slack of 1 ms for etcd | Go's monitor thread causes most wake-ups. They fall from 14,800/s to 8,000, and nine members from 0.84 cores to 0.65 | Not built: it may delay etcd's commits, which was not measured |
 | Fewer linearizable reads | An idle cluster sends etcd about 150 a second, and each can cost a round of heartbeats to eight followers | Not built: they detect stalls and revocations, so their periods are promises |
 | Real-time priority for the tests | No timeouts beside compilers, but nine workers used 20 cores instead of about 8 | Rejected |
+
+## Margins of the wall-clock limits
+
+One run each with the new layout, beside builds that occupied all cores. No limit was changed.
+
+| Case | Measured | Limit |
+|---|---|---|
+| `quorum/snapshot_blocks_urgent_repair` | 2.5 s (29 s in the failed run) | 20 s |
+| `quorum/silent_replica_blocks_urgent_repair` | 1.0 s | 20 s |
+| `engine/commit_restarts_for_each_reused_page` | 0.6 s | 10 s |
+| `quorum/node_failure_during_catch_up_stops_writes` | 0.2 s | 5 s |
+| `quorum/failover_ignores_log_only_cover` | 0.3 s | 10 s |
+| `core/old_snapshot_stalls_writer_reads` | 0.12 s | 5 s |
+| `engine/oversized_commit_ignores_cancel` | Under 0.1 s | 3 s |
+| `engine/commit_waits_for_cache_without_limit` | 0.3 s | 40 s |
+
+The product's own timeouts have less margin than these. At load averages of 300 to 600, 16 of about 1,200 tests failed, with a lost
+etcd majority, a deposed writer or an unreachable copy, and all passed at a lower load. Most have nine etcd members. The tests in
+`test_storage_faults.py` that require a load without failures were five of them. So the budget matters more than any one limit.
+
+The whole queue has not been timed on an idle machine since. From the weights, it should take about 650 s.

@@ -246,12 +246,12 @@ def test_partitioned_proxy_loses_its_locks(create_cluster):
     check_lock_release(cluster, "proxy-c", lambda: cluster.partition_site("c"), cluster.heal_partitions)
 
 
-def test_revoked_proxy_loses_its_sessions_until_it_has_a_new_certificate(create_cluster, tmp_path):
+def test_revoked_proxy_loses_its_sessions_until_it_has_a_new_certificate(create_cluster):
     cluster = create_cluster(nodes_per_site=2, replicas=0, settings={"proxy.server_wait_timeout": "5s"})
     credentials_file = cluster.directory / "proxy-a/credentials.pem"
     # As on a separate machine, the running proxy does not see the file that the command replaces.
     cluster.kill_processes("proxy-a")
-    copied_directory = shutil.copytree(cluster.directory / "proxy-a", tmp_path / "proxy-a")
+    copied_directory = shutil.copytree(cluster.directory / "proxy-a", cluster.directory.with_name("proxy-a"))
     with contextlib.ExitStack() as cleanup:
         log = cleanup.enter_context((copied_directory / "log").open("w"))
         proxy = cleanup.enter_context(subprocess.Popen([BINARY, "proxy", "--dir", copied_directory], stderr=log))
