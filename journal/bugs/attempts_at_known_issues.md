@@ -67,7 +67,7 @@ expects it to fail. [The journal](manual_contradictions.md) has the reasons, and
 - Clients need TLS only while `require_tls` has its default.
   Test: test_login_without_tls_is_refused. No fix tried: removing the key would break existing cluster files.
 - Redo pressure can end a snapshot before `max_snapshot_age`, and so can a failover if its replica does not reach the new writer within 3 s.
-  Tests: KnownIssue.RedoPressureExpiresSnapshot, KnownIssue.FailoverExpiresSnapshotOfLateReplica. No fix tried, except for a paused replica (see the table).
+  [Pinned snapshots](../decisions/pinned_snapshots.md) have since fixed both.
 - A commit larger than `redo_memory` delays others: with 16 MiB, one of 120 MB did for up to 6 s, and some got 57P03.
   Six later runs on real processes showed no refusal, and no longer delay than with 1 GiB.
   Test: KnownIssue.CommitLargerThanRedoMemoryDelaysOthers, which shows 0.7 s on slow simulated disks. No fix tried.

@@ -17,7 +17,7 @@ With this change, `LowSpaceTest.FetchedRedoThatFillsTheDiskIsMaterializedAfterTh
 the first steps. A node with a backlog of over one reserve therefore stops fetching at 7/8 reserve instead of 1/2, and all 24 pass.
 
 **What remains.** An independent, model-run test of the fix got the same state with commits 0.7 s apart, in 4 of 5 runs:
-the node takes each gap for blocked commits. KnownIssue.SparseCommitsDefeatFetchLimit shows, in virtual time and with one segment, that it then fetches until it is exhausted.
+the node takes each gap for blocked commits. It then fetched until it was exhausted, which has [since been fixed](snapshot_causes_false_delivery_fault.md).
 
 **A further attempt** lifted the limit only while the source has chunks above VDL, or the epoch is not open. The case still failed in 1 of 5 runs, and
 in 2 of 3 without the change. In a unit test, the learner of an urgent repair also stopped fetching for as long as the snapshot was open: refused writes

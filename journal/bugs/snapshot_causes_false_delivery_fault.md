@@ -1,4 +1,4 @@
-# A snapshot pauses a node's catch-up, which counts as a delivery fault (open)
+# A snapshot pauses a node's catch-up, which counts as a delivery fault
 
 **Found by** an independent, model-run test of storage nodes and repair.
 
@@ -12,7 +12,10 @@ the snapshot expired. No commit was refused. Release 0.2.0 catches up in 3 s.
 snapshot has ended. That is worse, so the limit stays. Exempting the node from the fault was not built: it would only keep the lagging copy from being
 replaced.
 
-**Test.** KnownIssue.SnapshotStopsCatchUpOfNodeWithSpace, in virtual time. A case on real processes sometimes passed, because a gap of 0.5 s between commits lifts the limit.
+**Fix.** The node reports that held redo stops it, and the writer [pins](../decisions/pinned_snapshots.md) the snapshots. The node then materializes and goes on.
+So the limit can apply whenever a writer is connected, and not only while commits are frequent.
+
+**Test.** `FetchLimitTest`, in virtual time. Its writer had ignored the node's report, and now pins the snapshot, which the peers must still serve.
 
 Under overlapping snapshots that held 110 to 175 MiB, a returning node or a learner on such a disk caught up in every run, but took 9 to 34 s, where 0.2.0
 took 4 and 10 s.

@@ -57,8 +57,7 @@ Held redo goes to delta files, but stays in memory. So a snapshot of over 60 s m
 its release would delay commits. An hour at 11,750 records/s is 2.7 GB. A node without the disk space for it makes the limit 60 s, as it was.
 An old read of a hot page would walk back through an hour of records on the main loop, so every 256th record of a page is a checkpoint.
 
-Not built: held redo that leaves memory. A small cluster at 300,000 records/s for each node fills 16 GiB in ten minutes. The better design for that
-is to materialize at the snapshot's LSN and pin those page files, which needs the writer to name its snapshots to the nodes.
+Beyond that, a snapshot is [pinned](pinned_snapshots.md).
 
 ## What failed
 

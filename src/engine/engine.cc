@@ -99,6 +99,7 @@ class BTreeEngine final : public Engine {
   void HandleDeposition() override { engine_.role = Role::kDeposed; }
 
   Lsn GetOldestSnapshot() override { return engine_.snapshots.GetOldestLsn(); }
+  SnapshotList ListSnapshots() override { return engine_.snapshots.ListSnapshots(); }
 
   void HandleSuccessorChange(bool is_likely_successor) override { warmer_.SetEnabled(is_likely_successor); }
 

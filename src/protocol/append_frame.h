@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "protocol/lsn.h"
+#include "protocol/snapshot_list.h"
 
 namespace hexad {
 
@@ -16,10 +16,13 @@ struct AppendFrame {
   Lsn min_read_point;
   // Encoded chunks, concatenated; none in a heartbeat. A node may receive a chunk twice, or after a hole.
   std::string_view chunks;
+  // Below `min_read_point`. Only frames to storage nodes have any.
+  PinnedSnapshots pinned_snapshots = {};
 };
 
 // Appends the start of a frame's payload. The chunks follow it.
-void AppendFrameHeader(Lsn durable_lsn, Lsn min_read_point, std::string& output);
+void AppendFrameHeader(Lsn durable_lsn, Lsn min_read_point, std::string& output,
+                       const PinnedSnapshots& pinned_snapshots = {});
 
 absl::StatusOr<AppendFrame> ParseAppendFrame(std::string_view payload);
 

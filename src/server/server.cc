@@ -19,6 +19,7 @@ class GracePeriodListener final : public volume::VolumeListener {
   void HandleRedo(std::span<const RedoRecord> records, Lsn position) override { engine_.HandleRedo(records, position); }
   void HandlePromotion(Lsn position, bool is_contiguous) override { engine_.HandlePromotion(position, is_contiguous); }
   Lsn GetOldestSnapshot() override { return engine_.GetOldestSnapshot(); }
+  SnapshotList ListSnapshots() override { return engine_.ListSnapshots(); }
   void HandleSuccessorChange(bool is_likely_successor) override { engine_.HandleSuccessorChange(is_likely_successor); }
   absl::StatusOr<std::string> CheckContents() override { return engine_.CheckContents(); }
   absl::StatusOr<std::string> CheckMonitoredContents(volume::CheckMonitor& monitor) override {

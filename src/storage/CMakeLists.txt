@@ -37,11 +37,13 @@ hexad_add_library(storage
     pages/cleaning_policy.cc
     pages/match_reuse.cc
     pages/materializer.cc
+    pages/materializer_pinning.cc
     pages/page_builder.cc
     pages/page_cache.cc
     pages/page_file.cc
     pages/page_image.cc
     pages/page_store.cc
+    pages/pinned_pages.cc
     pages/redo_application.cc
     repair/catch_up_throttle.cc
     repair/delta_transfer.cc

@@ -48,6 +48,8 @@ class DiskSpaceMonitor {
   [[nodiscard]] uint64_t GetReserveBytes() const { return reserve_bytes_; }
   // True within twice the reserve, where the node gives up speed to keep its WAL and its dead images small.
   [[nodiscard]] bool IsReclaiming() const { return is_reclaiming_; }
+  // The free space that the backlog leaves beyond that. It is negative while the node is reclaiming.
+  [[nodiscard]] int64_t GetSurplusBytes() const { return available_bytes_ - backlog_bytes_ - 2 * reserve_bytes_; }
 
   // What the node keeps of the WAL for peers and for detached chunks, once it is reclaiming.
   [[nodiscard]] uint64_t GetReclaimingWalBytes() const;

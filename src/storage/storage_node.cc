@@ -34,7 +34,8 @@ class StorageNode::Components {
         page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
         indexer_(*store_, options),
         page_cache_(options.page_cache_bytes, std::move(is_memory_low)),
-        materializer_(*store_, page_cache_, options, background_loop_),
+        materializer_(*store_, page_cache_, options, background_loop_,
+                      [this] { return leadership_service_.HasAppendStream(); }),
         delta_writer_(*store_, background_loop_, [this] { return leadership_service_.HasAppendStream(); }),
         transfer_(*store_, options, background_loop_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, delta_writer_, materializer_, background_loop_),
@@ -119,9 +120,9 @@ class StorageNode::Components {
     sink.AddGauge("hexad_storage_delta_file_bytes", "Size of the delta files.", store_->GetDeltaFileBytes());
     sink.AddCounter("hexad_storage_delta_written_bytes_total", "Bytes written to delta files.",
                     delta_writer_.GetWrittenBytes());
-    uint64_t live_bytes = 0;
-    for (const auto& [segment, copy] : store_->GetCopies()) live_bytes += copy->pages.GetLiveBytes();
-    sink.AddGauge("hexad_storage_live_page_bytes", "Size of each page's newest image.", live_bytes);
+    sink.AddGauge("hexad_storage_live_page_bytes", "Size of each page's newest image.", store_->GetLivePageBytes());
+    sink.AddGauge("hexad_storage_pinned_page_bytes", "Size of the images that only pinned snapshots read.",
+                  store_->GetPinnedPageBytes());
     sink.AddGauge("hexad_storage_backlog_bytes", "Redo that is not yet materialized.", backlog.total_bytes);
     sink.AddGauge("hexad_storage_redo_memory_bytes", "Backlog that is held in memory.", store_->GetIndexedBytes());
     sink.AddGauge("hexad_storage_redo_pool_bytes", "Memory for redo, used or free.",

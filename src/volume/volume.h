@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "protocol/read_batch.h"
 #include "protocol/redo_record.h"
+#include "protocol/snapshot_list.h"
 #include "runtime/clock.h"
 
 namespace hexad::volume {
@@ -27,7 +28,7 @@ class CheckMonitor {
 };
 
 // What a database engine implements to follow a volume. Calls come from fibers, may suspend, and never overlap
-// (except the last four, which may overlap with anything).
+// (except the last five, which may overlap with anything).
 //
 // A server starts detached, follows the current writer as a replica, and may be promoted once. It is never demoted
 // in place: after HandleDeposition, only a new process can follow or write again.
@@ -58,6 +59,11 @@ class VolumeListener {
 
   // The oldest snapshot that is in use, or that may still be taken. Polled several times a second.
   virtual Lsn GetOldestSnapshot() = 0;
+  // The same in detail. Override it so that a long snapshot can be pinned while later ones are in use.
+  virtual SnapshotList ListSnapshots() {
+    const Lsn lsn = GetOldestSnapshot();
+    return {{lsn}, lsn};
+  }
 
   // This replica has become, or is no longer, the first to replace a failed writer. It may load the pages that it would
   // need then. Must not suspend.

@@ -47,6 +47,17 @@ Lsn SnapshotManager::GetOldestLsn() {
   return oldest;
 }
 
+SnapshotList SnapshotManager::ListSnapshots() {
+  SnapshotList list{.bound = GetVisibleLsn()};
+  for (LoopIndex loop = 0; loop < loops_.GetCount(); ++loop) {
+    const std::scoped_lock lock(states_[loop].lock);
+    for (const Snapshot& snapshot : states_[loop].snapshots) {
+      if (snapshot.GetLsn() <= list.bound) list.AddSnapshot(snapshot.GetLsn());
+    }
+  }
+  return list;
+}
+
 void SnapshotManager::RaiseUnknownOutcomeLsn(Lsn lsn) {
   Lsn current_lsn = unknown_outcome_lsn_.load();
   while (current_lsn < lsn && !unknown_outcome_lsn_.compare_exchange_weak(current_lsn, lsn)) {

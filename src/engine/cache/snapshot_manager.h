@@ -45,6 +45,7 @@ class SnapshotManager {
   [[nodiscard]] Lsn GetLoadLsn() const { return std::max(load_lsn_.load(), GetVisibleLsn()); }
   // No snapshot, held or future, is older.
   Lsn GetOldestLsn();
+  SnapshotList ListSnapshots();
   // The last change to the catalog or to the set of trees, or else a later position.
   [[nodiscard]] Lsn GetSchemaLsn() const { return schema_lsn_.load(); }
   // The newest commit that has released its latches, durable or not.

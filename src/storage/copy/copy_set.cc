@@ -74,6 +74,7 @@ void CopySet::RemoveCopy(SegmentId segment) {
     AbandonDeltaFiles(removed.record, removed.files);
   }
   retained_files_.erase(segment);
+  DropPinnedPages(copy);
   ReleaseMemory(copy);
   copy.state.MarkRemoved();
 }
@@ -109,6 +110,7 @@ void CopySet::FailUnreadableCopy(SegmentCopy& copy, std::string_view reason) {
   spdlog::error("copy {:016x} of segment {} has failed, and keeps its files until it is replaced: {}", copy.id,
                 copy.segment, reason);
   RetainFiles(DescribeCopy(copy), GetFirstNeededFile(copy));
+  DropPinnedPages(copy);
   ReleaseMemory(copy);
   copy.state.MarkFailed();
   NotifyChange();
@@ -141,6 +143,14 @@ WalFileNumber CopySet::GetFirstNeededFile(const SegmentCopy& copy) const {
   return std::min(copy.chain.GetOldestFile(copy.chain.GetBase()), copy.chain.GetOldestDetachedFile());
 }
 
+void CopySet::DropPinnedPages(SegmentCopy& copy, std::span<const Lsn> kept_snapshots) {
+  std::erase_if(copy.pinned_pages, [&](const auto& entry) {
+    if (std::ranges::count(kept_snapshots, entry.first) > 0) return false;
+    entry.second->pages.AbandonFiles(obsolete_files_);
+    return true;
+  });
+}
+
 void CopySet::ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> pages) {
   if (!copy.IsUsable()) return;
   for (const PageIndex page : pages) {
@@ -169,6 +179,20 @@ uint64_t CopySet::GetInvalidPageCount() const {
   uint64_t page_count = 0;
   for (const auto& [segment, copy] : copies_) page_count += copy->IsUsable() ? copy->pages.GetInvalidPages().size() : 0;
   return page_count;
+}
+
+uint64_t CopySet::GetLivePageBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [segment, copy] : copies_) total_bytes += copy->pages.GetLiveBytes();
+  return total_bytes;
+}
+
+uint64_t CopySet::GetPinnedPageBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [segment, copy] : copies_) {
+    for (const auto& [snapshot, pinned] : copy->pinned_pages) total_bytes += pinned->pages.GetStoredBytes();
+  }
+  return total_bytes;
 }
 
 uint64_t CopySet::GetDeltaFileBytes() const {

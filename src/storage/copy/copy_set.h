@@ -54,6 +54,9 @@ class CopySet {
   [[nodiscard]] pb::CopyRecord DescribeCopy(const SegmentCopy& copy) const;
   [[nodiscard]] WalFileNumber GetFirstNeededFile(const SegmentCopy& copy) const;
 
+  // Frees the copy's pinned pages, except those of `kept_snapshots`.
+  void DropPinnedPages(SegmentCopy& copy, std::span<const Lsn> kept_snapshots = {});
+
   void ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> pages);
   // Raises each SCL over the chunks below `durable_position`, and verifies the copies that reach their targets.
   void AdvanceScls(WalPosition durable_position);
@@ -64,6 +67,8 @@ class CopySet {
 
   [[nodiscard]] uint64_t GetIndexedBytes() const;
   [[nodiscard]] uint64_t GetPageFileBytes() const;
+  [[nodiscard]] uint64_t GetLivePageBytes() const;
+  [[nodiscard]] uint64_t GetPinnedPageBytes() const;
   [[nodiscard]] uint64_t GetDeltaFileBytes() const;
   [[nodiscard]] uint64_t GetInvalidPageCount() const;
   [[nodiscard]] OpenFileCache& GetOpenFiles() { return open_files_; }

@@ -54,7 +54,9 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
       Lsn durable_lsn;
       Lsn min_read_point;
       if (!ConsumeFixed(payload, durable_lsn) || !ConsumeFixed(payload, min_read_point)) break;
-      epochs_.AdvanceReadPoints(durable_lsn, min_read_point);
+      PinnedSnapshots pinned_snapshots;
+      for (Lsn lsn; ConsumeFixed(payload, lsn);) pinned_snapshots.push_back(lsn);
+      epochs_.AdvanceReadPoints(durable_lsn, min_read_point, pinned_snapshots);
       return absl::OkStatus();
     }
     case WalEntryType::kNewCopy: {

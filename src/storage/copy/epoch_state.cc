@@ -14,6 +14,12 @@ namespace {
 // Catching up has no limit while commits stand still. With a shorter gap, it would itself keep them standing still.
 constexpr int kCommitGapPeriodCount = 5;
 
+PinnedSnapshots ListPinnedSnapshots(const pb::VolumeProgress& progress) {
+  PinnedSnapshots lsns;
+  for (const uint64_t lsn : progress.pinned_snapshots()) lsns.push_back(Lsn::FromValue(lsn));
+  return lsns;
+}
+
 }  // namespace
 
 EpochState::EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& progress)
@@ -21,7 +27,8 @@ EpochState::EpochState(CopySet& copies, Wal& wal, const pb::VolumeProgress& prog
       wal_(wal),
       volume_epoch_(progress.volume_epoch()),
       durable_lsn_(Lsn::FromValue(progress.durable_lsn())),
-      min_read_point_(Lsn::FromValue(progress.min_read_point())) {}
+      min_read_point_(Lsn::FromValue(progress.min_read_point())),
+      pinned_snapshots_(ListPinnedSnapshots(progress)) {}
 
 bool EpochState::IsVolumeCommitting() const {
   return durable_lsn_time_ > GetTime() - kCommitGapPeriodCount * copies_.GetOptions().maintenance_period;
@@ -32,6 +39,7 @@ pb::VolumeProgress EpochState::GetProgress() const {
   *progress.mutable_volume_epoch() = volume_epoch_;
   progress.set_durable_lsn(durable_lsn_.GetValue());
   progress.set_min_read_point(min_read_point_.GetValue());
+  for (const Lsn lsn : pinned_snapshots_) progress.add_pinned_snapshots(lsn.GetValue());
   return progress;
 }
 
@@ -69,18 +77,22 @@ void EpochState::WaitUntilEpochIsDurable() {
   while (wal_.GetDurablePosition() < epoch_position_) wal_.WaitUntilDurable(epoch_position_);
 }
 
-void EpochState::AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point) {
+void EpochState::AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point, const PinnedSnapshots& pinned_snapshots) {
   if (durable_lsn.GetEpoch() > GetEpoch()) return;
   if (durable_lsn > durable_lsn_) {
     durable_lsn_ = durable_lsn;
     durable_lsn_time_ = GetTime();
   }
-  min_read_point_ = std::max(min_read_point_, std::min(min_read_point, durable_lsn));
+  min_read_point = std::min(min_read_point, durable_lsn);
+  if (min_read_point < min_read_point_) return;
+  if (std::exchange(min_read_point_, min_read_point) < min_read_point) pinned_snapshots_ = pinned_snapshots;
+  std::erase_if(pinned_snapshots_, [&](Lsn lsn) { return std::ranges::count(pinned_snapshots, lsn) == 0; });
 }
 
 void EpochState::AdoptProgress(const pb::VolumeProgress& progress) {
   EnterEpoch(progress.volume_epoch());
-  AdvanceReadPoints(Lsn::FromValue(progress.durable_lsn()), Lsn::FromValue(progress.min_read_point()));
+  AdvanceReadPoints(Lsn::FromValue(progress.durable_lsn()), Lsn::FromValue(progress.min_read_point()),
+                    ListPinnedSnapshots(progress));
 }
 
 // Safety does not need these. They keep the tail that recovery reads short after every node has restarted.
@@ -88,6 +100,7 @@ void EpochState::LogReadPoints() {
   std::string payload;
   AppendFixed(durable_lsn_, payload);
   AppendFixed(min_read_point_, payload);
+  for (const Lsn lsn : pinned_snapshots_) AppendFixed(lsn, payload);
   wal_.Append(WalEntryType::kReadPoints, payload);
   logged_durable_lsn_ = durable_lsn_;
 }

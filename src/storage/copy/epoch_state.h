@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/snapshot_list.h"
 #include "storage/copy/copy_set.h"
 #include "storage/wal/wal.h"
 
@@ -14,6 +15,7 @@ class EpochState {
   [[nodiscard]] const pb::VolumeEpoch& GetVolumeEpoch() const { return volume_epoch_; }
   [[nodiscard]] Lsn GetDurableLsn() const { return durable_lsn_; }
   [[nodiscard]] Lsn GetMinReadPoint() const { return min_read_point_; }
+  [[nodiscard]] const PinnedSnapshots& GetPinnedSnapshots() const { return pinned_snapshots_; }
   // True if VDL has advanced within the last five maintenance periods.
   [[nodiscard]] bool IsVolumeCommitting() const;
   [[nodiscard]] pb::VolumeProgress GetProgress() const;
@@ -27,7 +29,7 @@ class EpochState {
   // Suspends if it must. On return the current epoch is durable, and so is every chunk logged before it.
   void WaitUntilEpochIsDurable();
   // Ignores lower points, and points in an epoch whose cuts the node has not applied.
-  void AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point);
+  void AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point, const PinnedSnapshots& pinned_snapshots = {});
   void AdoptProgress(const pb::VolumeProgress& progress);
 
   [[nodiscard]] bool HasUnloggedReadPoints() const { return logged_durable_lsn_ < durable_lsn_; }
@@ -41,6 +43,7 @@ class EpochState {
   Lsn durable_lsn_;
   TimePoint durable_lsn_time_ = TimePoint::min();
   Lsn min_read_point_;
+  PinnedSnapshots pinned_snapshots_;
   Lsn logged_durable_lsn_;
 };
 

@@ -56,6 +56,8 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
 void ManifestStore::LoadCopies() {
   RunConcurrently(manifest_.copies_size(), kConcurrentCopyLoadCount,
                   [&](size_t index) { LoadCopy(manifest_.copies(static_cast<int>(index))); });
+  RunConcurrently(manifest_.pinned_pages_size(), kConcurrentCopyLoadCount * kConcurrentIndexReadCount,
+                  [&](size_t index) { LoadPinnedPages(manifest_.pinned_pages(static_cast<int>(index))); });
   for (const pb::CopyRecord& record : manifest_.removed_copies()) {
     copies_.AddRemovedCopy(record, manifest_.first_wal_file());
   }
@@ -74,6 +76,11 @@ absl::Status ManifestStore::RemoveUnusedPageFiles() {
     for (const pb::CopyRecord& copy : *copies) {
       for (const auto& file : copy.page_files()) used_names.insert(GetPageFileName(copy.copy_id(), file.number()));
       for (const auto& file : copy.delta_files()) used_names.insert(GetDeltaFileName(copy.copy_id(), file.number()));
+    }
+  }
+  for (const auto& [segment, copy] : copies_.GetCopies()) {
+    for (const auto& [snapshot, pinned] : copy->pinned_pages) {
+      for (const auto& file : pinned->pages.ListFiles()) used_names.insert(GetPageFileName(pinned->id, file.number()));
     }
   }
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.GetDisk().ListFiles());
@@ -100,6 +107,49 @@ void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
   });
   if (!copy.IsUsable()) return copies_.RetainFiles(record, manifest_.first_wal_file());
   for (const PageFile& file : files) copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
+}
+
+void ManifestStore::LoadPinnedPages(const pb::PinnedPagesRecord& record) {
+  const CopyPointer copy = copies_.FindCopy(record.segment(), record.copy_id());
+  if (copy == nullptr || !copy->HasPages()) return;
+  auto pinned = std::make_shared<PinnedPages>(environment_, copies_.GetOptions(), copy->segment, record.file_set_id());
+  for (const pb::PageFileRecord& file_record : record.page_files()) {
+    if (const absl::StatusOr<PageFile> file = LoadPageFile(copies_.GetOpenFiles(), pinned->id, file_record);
+        file.ok()) {
+      RecordProbe("storage.pinned_pages_loaded");
+      pinned->pages.InstallFile(*file, copies_.GetObsoleteFiles());
+    } else {
+      spdlog::warn("other copies must serve some pages of a pinned snapshot: {}", GetMessage(file.status()));
+    }
+  }
+  copy->pinned_pages.emplace(Lsn::FromValue(record.snapshot_lsn()), std::move(pinned));
+}
+
+void ManifestStore::DescribePinnedPages() {
+  manifest_.clear_pinned_pages();
+  for (const auto& [segment, copy] : copies_.GetCopies()) {
+    for (const auto& [snapshot, pinned] : copy->pinned_pages) {
+      pb::PinnedPagesRecord& record = *manifest_.add_pinned_pages();
+      record.set_segment(segment);
+      record.set_copy_id(copy->id);
+      record.set_snapshot_lsn(snapshot.GetValue());
+      record.set_file_set_id(pinned->id);
+      for (pb::PageFileRecord& file : pinned->pages.ListFiles()) *record.add_page_files() = std::move(file);
+    }
+  }
+}
+
+void ManifestStore::CommitPinnedPages(const SegmentCopy& copy, PinnedPages& pinned, std::span<const PageFile> files) {
+  for (const PageFile& file : files) {
+    if (std::ranges::any_of(copy.pinned_pages, [&](const auto& entry) { return entry.second.get() == &pinned; })) {
+      pinned.pages.InstallFile(file, copies_.GetObsoleteFiles());
+    } else {
+      copies_.GetObsoleteFiles().push_back({GetPageFileName(pinned.id, file.record.number()), file.file});
+    }
+    page_write_count_ += file.entries.size();
+    Yield();
+  }
+  if (!files.empty()) SaveManifest();
 }
 
 bool ManifestStore::BindToVolume(uint64_t volume_id) {
@@ -304,6 +354,7 @@ void ManifestStore::SaveManifest() {
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
   for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = copies_.DescribeCopy(*copy);
+  DescribePinnedPages();
   manifest_.clear_removed_copies();
   for (const CopySet::RemovedCopy& copy : copies_.GetRemovedCopies()) *manifest_.add_removed_copies() = copy.record;
   std::vector<ObsoleteFile> obsolete_files = std::exchange(copies_.GetObsoleteFiles(), {});

@@ -56,6 +56,8 @@ class ManifestStore {
 
   // Durably adds `files` to the copy, and raises its page base to `base`. The caller holds a PageWriteLock. Suspends.
   void CommitPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base = {});
+  // Durably adds `files` to `pinned`, or frees them if the copy has dropped that. Suspends.
+  void CommitPinnedPages(const SegmentCopy& copy, PinnedPages& pinned, std::span<const PageFile> files);
   // Durably adds the files, each of which extends its copy's deltas or replaces one. Suspends.
   void CommitDeltas(std::span<const CopyDeltas> deltas);
   // Raises a log-only copy's base within its chain. The next manifest frees the WAL.
@@ -75,6 +77,9 @@ class ManifestStore {
   // Saves the manifest, and then raises the page bases and the chains' bases of `copies` to what it records.
   void SaveBases(std::span<SegmentCopy* const> copies);
   void LoadCopy(const pb::CopyRecord& record);
+  // Skips the files that cannot be read.
+  void LoadPinnedPages(const pb::PinnedPagesRecord& record);
+  void DescribePinnedPages();
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
   [[nodiscard]] WalPosition GetFirstNeededPosition() const;
   void ReleaseWalFiles();

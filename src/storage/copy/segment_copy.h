@@ -18,6 +18,7 @@
 #include "storage/copy/redo_index.h"
 #include "storage/deltas/delta_list.h"
 #include "storage/pages/page_store.h"
+#include "storage/pages/pinned_pages.h"
 
 namespace hexad::storage {
 
@@ -125,6 +126,7 @@ struct SegmentCopy {
   uint32_t cut_count = 0;
 
   PageStore pages;
+  PinnedPageMap pinned_pages;
   // As the next manifest lists them.
   DeltaList deltas;
   // Set by the one flush, transfer or repair that may add delta files.

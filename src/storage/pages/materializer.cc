@@ -68,8 +68,12 @@ constexpr size_t kBatchConcurrency = 3;
 }  // namespace
 
 Materializer::Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options,
-                           EventLoop& background_loop)
-    : store_(store), cache_(cache), options_(options), background_loop_(background_loop) {}
+                           EventLoop& background_loop, std::function<bool()> has_writer)
+    : store_(store),
+      cache_(cache),
+      options_(options),
+      background_loop_(background_loop),
+      has_writer_(std::move(has_writer)) {}
 
 void Materializer::Start() {
   store_.GetEnvironment().PreferThroughput(background_loop_);
@@ -119,6 +123,7 @@ void Materializer::MeasureDiskSpace() {
   space.MeasureSpace(backlog_.total_bytes);
   held_space_levels_ = ComputeHeldSpaceLevels(store_, backlog_.held_bytes);
   delta_quota_bytes_ = DeltaPolicy(store_).GetQuotaBytes();
+  LimitPinnedPages();
   if (space.GetLevel() != old_level) store_.NotifyChange();
   store_.GetWal().SetFileSizeLimit(space.GetWalFileSizeLimit());
   store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
@@ -153,7 +158,16 @@ double Materializer::GetPressure() const {
   return static_cast<double>(backlog_.materializable_bytes) / static_cast<double>(options_.redo_memory_bytes);
 }
 
+bool Materializer::HasSpaceToMaterialize(uint64_t redo_bytes) const {
+  return store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kBacklogSpaceFactor * redo_bytes);
+}
+
 uint32_t Materializer::GetHeldPercent() const {
+  // The writer then pins the snapshots, which the nodes that have space keep.
+  if (store_.GetDiskSpace().HasSpace(SpaceUse::kGossip) && HasSpaceToMaterialize(backlog_.materializable_bytes) &&
+      !HasSpaceToMaterialize(backlog_.materializable_bytes + backlog_.held_bytes)) {
+    return 100;
+  }
   const uint64_t memory_percent = std::min<uint64_t>(100, 100 * backlog_.held_bytes / options_.redo_memory_bytes);
   // One node's lack of disk space does not end short snapshots.
   const uint64_t disk_percent = std::min<uint64_t>(
@@ -174,10 +188,9 @@ bool Materializer::IsOverloaded() const {
 }
 
 bool Materializer::IsBacklogAtDiskLimit() const {
-  // Held redo needs that space later. But blocked commits or a recovery may be waiting for this node's chunks.
-  const uint64_t bytes =
-      backlog_.materializable_bytes + (store_.GetEpochs().IsVolumeCommitting() ? backlog_.held_bytes : 0);
-  return bytes > 0 && !store_.GetDiskSpace().HasSpace(SpaceUse::kPageWrite, kBacklogSpaceFactor * bytes);
+  // Held redo needs that space later. But only a writer can release it, and a recovery may be waiting for this node.
+  const uint64_t bytes = backlog_.materializable_bytes + (has_writer_() ? backlog_.held_bytes : 0);
+  return bytes > 0 && !HasSpaceToMaterialize(bytes);
 }
 
 void Materializer::RunJobs() {
@@ -285,6 +298,7 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
   const Lsn base = copy.page_base.lsn;
   const ChainPoint new_base = copy.FindPoint(SelectJobTarget(copy));
   const Lsn target = new_base.lsn;
+  if (!StorePinnedPages(copy, target)) return 0;
   const bool has_deltas = !copy.deltas.GetFiles().empty();
   if (has_deltas) RecordProbe("storage.deltas_materialized");
   if (target < GetTargetLsn(copy)) RecordProbe("storage.prefix_materialized");
@@ -353,7 +367,7 @@ void Materializer::StoreUrgentPages(SegmentCopy& copy) {
   const PageWriteLock lock(copy);
   copy.materialization_time = GetTime();
   const Lsn target = GetTargetLsn(copy);
-  if (target <= copy.initialized_lsn) return;
+  if (target <= copy.initialized_lsn || !StorePinnedPages(copy, target)) return;
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress begin = copy.redo.FindEnd(copy.initialized_lsn);
   const RedoAddress end = copy.redo.FindEnd(target);
@@ -420,7 +434,7 @@ size_t Materializer::RunCleaningStep(const SegmentCopy* locked_copy) {
 
 Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages,
                                                        ChainPoint base, SpaceUse space_use,
-                                                       const TransformImages& transform) {
+                                                       const TransformImages& transform, PinnedPages* pinned) {
   // The batches in progress should still fit in the last file.
   const uint64_t max_bytes =
       (store_.GetDiskSpace().IsReclaiming() ? kReclaimingFilesPerCommit : kFilesPerCommit) *
@@ -433,7 +447,8 @@ Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::s
   absl::StatusOr<std::vector<PageFile>> files;
   bool has_space = true;
   RunOnLoop(background_loop_, [&] {
-    PageFileWriter writer = store_.CreatePageWriter(copy, space_use);
+    PageFileWriter writer = (pinned == nullptr ? copy.pages : pinned->pages)
+                                .CreateWriter({store_.GetOpenFiles(), store_.GetDiskSpace(), space_use});
     const size_t batch_size = options_.batch_page_count;
     TimePoint next_start_time;
     RunConcurrently((pages.size() + batch_size - 1) / batch_size, kBatchConcurrency, [&](size_t batch_index) {
@@ -467,7 +482,11 @@ Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::s
   if (!files.ok() || (!has_space && files->empty())) return {};
   if (!has_space) RecordProbe("storage.pages_written_in_part");
   const bool is_complete = has_space && started_count == pages.size();
-  store_.GetManifests().CommitPages(copy, *files, is_complete ? base : ChainPoint());
+  if (pinned == nullptr) {
+    store_.GetManifests().CommitPages(copy, *files, is_complete ? base : ChainPoint());
+  } else {
+    store_.GetManifests().CommitPinnedPages(copy, *pinned, *files);
+  }
   return {started_count, has_space};
 }
 

@@ -39,7 +39,10 @@ struct MaterializerCounters {
 // On a nearly full disk it instead materializes the oldest redo first, in steps that each free WAL files.
 class Materializer {
  public:
-  Materializer(CopyStore& store, PageCache& cache, const StorageOptions& options, EventLoop& background_loop);
+  // `has_writer` returns true while a writer is connected, which could release held redo.
+  Materializer(
+      CopyStore& store, PageCache& cache, const StorageOptions& options, EventLoop& background_loop,
+      std::function<bool()> has_writer = [] { return false; });
 
   void Start();
 
@@ -47,8 +50,10 @@ class Materializer {
   // These reflect the last maintenance period.
   [[nodiscard]] const Backlog& GetBacklog() const { return backlog_; }
   // The share of the redo memory that is held. A node that has no disk space for a long snapshot reports more, up to
-  // kMaxHeldPercent.
+  // kMaxHeldPercent, and 100 if that redo keeps it from fetching chunks.
   [[nodiscard]] uint32_t GetHeldPercent() const;
+  // See AppendReply.requests_pin.
+  [[nodiscard]] bool ShouldRequestPin() const { return should_request_pin_; }
   [[nodiscard]] const pb::HeldSpaceLevels& GetHeldSpaceLevels() const { return held_space_levels_; }
   [[nodiscard]] Duration GetAcknowledgementDelay() const;
   // While true, new chunks are to be discarded.
@@ -64,8 +69,12 @@ class Materializer {
   void RunMaintenance();
   void MeasureBacklog();
   void MeasureDiskSpace();
+  // Frees the pinned pages that no snapshot needs, and those of the oldest snapshot while they exceed their quota.
+  void LimitPinnedPages();
+  void ExpireSnapshots(Lsn last_lsn);
   void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;
+  [[nodiscard]] bool HasSpaceToMaterialize(uint64_t redo_bytes) const;
   void UpdatePace();
 
   void RunJobs();
@@ -85,6 +94,10 @@ class Materializer {
   // For each copy that keeps its redo in delta files, once in `max_redo_age`: stores the pages of FindUrgentPages.
   void StoreUrgentPages();
   void StoreUrgentPages(SegmentCopy& copy);
+  // Stores the versions that pinned snapshots read of the pages that change up to `target`. Returns false if the copy's
+  // pages must not advance yet. The caller holds its PageWriteLock.
+  bool StorePinnedPages(SegmentCopy& copy, Lsn target);
+  bool StorePinnedPages(SegmentCopy& copy, Lsn target, Lsn snapshot);
   // Between two commits of a materialization of `copy`, frees its dead images before they exhaust the node.
   void CleanDuringJob(const SegmentCopy& copy);
 
@@ -95,17 +108,21 @@ class Materializer {
   };
   // Writes new images of `pages` on the background loop, and commits them unless one is damaged. It stops after a few
   // files, or if space runs out, so that their predecessors can be freed. The page base rises to `base` with the last
-  // page.
+  // page. With `pinned`, the images go there instead.
   RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, ChainPoint base, SpaceUse space_use,
-                             const TransformImages& transform);
+                             const TransformImages& transform, PinnedPages* pinned = nullptr);
 
   CopyStore& store_;
   PageCache& cache_;
   const StorageOptions& options_;
   EventLoop& background_loop_;
+  const std::function<bool()> has_writer_;
   Backlog backlog_;
   pb::HeldSpaceLevels held_space_levels_;
   uint64_t delta_quota_bytes_ = 0;
+  bool should_request_pin_ = false;
+  // The node keeps no pinned pages for the snapshots up to here.
+  Lsn expired_lsn_;
   uint64_t received_redo_bytes_ = 0;
   // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
   uint64_t admitted_redo_limit_ = 0;

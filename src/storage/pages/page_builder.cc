@@ -129,9 +129,17 @@ PageRead::PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, 
               .cut_count = copy_->cut_count,
               .complete_lsn = std::clamp(lsn, copy_->page_base.lsn, copy_->indexed_lsn)},
       is_cache_enabled_(cache.IsEnabled()),
-      is_admitted_(older_version != nullptr || cache.ShouldAdmitPage()) {}
+      is_admitted_(older_version != nullptr || cache.ShouldAdmitPage()) {
+  const auto pinned = copy_->pinned_pages.find(lsn);
+  if (pinned == copy_->pinned_pages.end() || !pinned->second->pages.HasPage(page)) return;
+  RecordProbe("storage.pinned_page_read");
+  is_pinned_ = true;
+  image_location_ = pinned->second->pages.LocateImage(page);
+  cached_.page = nullptr;
+}
 
 bool PageRead::BuildPage(const StorageOptions& options, std::string_view image, Page& page) {
+  if (is_pinned_) return image_location_.IsExpectedImage(image) && DecodePageImage(image, page);
   if (cached_.page != nullptr) {
     page = *cached_.page;
   } else if (!image_location_.IsExpectedImage(image) || !DecodePageImage(image, page)) {

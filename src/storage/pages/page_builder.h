@@ -53,6 +53,8 @@ class PageRead {
   CachedPage cached_;
   bool is_cache_enabled_;
   bool is_admitted_;
+  // The image is a pinned one, which needs no records, and is neither cached nor repaired.
+  bool is_pinned_ = false;
   bool is_damaged_ = false;
 };
 

@@ -35,7 +35,7 @@ bool ImageLocation::IsExpectedImage(std::string_view image) const {
 }
 
 ImageLocation PageStore::LocateImage(PageIndex page) const {
-  if (page >= locations_.size() || locations_[page].size == 0) return {segment_, page};
+  if (!HasPage(page)) return {segment_, page};
   const Location location = locations_[page];
   return {segment_,
           page,
@@ -66,7 +66,7 @@ size_t PageStore::FindSlot(uint64_t file_number) const {
 std::set<size_t> PageStore::FindSlotsOfPages(std::span<const PageIndex> pages) const {
   std::set<size_t> slot_indexes;
   for (const PageIndex page : pages) {
-    if (page < locations_.size() && locations_[page].size > 0) slot_indexes.insert(locations_[page].slot);
+    if (HasPage(page)) slot_indexes.insert(locations_[page].slot);
   }
   return slot_indexes;
 }

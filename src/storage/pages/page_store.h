@@ -46,6 +46,7 @@ class PageStore {
  public:
   PageStore(Environment& environment, const StorageOptions& options, SegmentId segment, uint64_t copy_id);
 
+  [[nodiscard]] bool HasPage(PageIndex page) const { return page < locations_.size() && locations_[page].size > 0; }
   [[nodiscard]] ImageLocation LocateImage(PageIndex page) const;
   // Suspends, after it has located the images.
   [[nodiscard]] StoredImages ReadImages(std::span<const PageIndex> pages) const;

@@ -120,7 +120,7 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
 
 absl::Status AppendReceiver::ProcessChunks(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
-  store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
+  store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point, frame.pinned_snapshots);
   if (materializer_.IsOverloaded() || store_.GetDiskSpace().GetLevel() == pb::SPACE_EXHAUSTED) {
     RecordProbe("storage.chunks_discarded");
     HEXAD_RETURN_IF_ERROR(RequestChunksFromPeers(frame.chunks));
@@ -178,6 +178,7 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   reply.set_frame_count(frame_count_);
   reply.set_is_frame_arriving(std::exchange(is_frame_arriving_, false));
   reply.set_held_percent(materializer_.GetHeldPercent());
+  reply.set_requests_pin(materializer_.ShouldRequestPin());
   reply.set_space_level(store_.GetDiskSpace().GetLevel());
   if (const pb::HeldSpaceLevels& levels = materializer_.GetHeldSpaceLevels(); levels.projected() != levels.released()) {
     *reply.mutable_held_space_levels() = levels;

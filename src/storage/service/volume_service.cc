@@ -318,7 +318,7 @@ absl::Status VolumeService::DigestBatch(const pb::SegmentVersion& version, PageI
 
 uint64_t VolumeService::ComputeReclaimableBytes() const {
   uint64_t total_bytes = ComputeReclaimableGarbageBytes(store_) + retired_files_.GetFileBytes() +
-                         store_.GetManifests().ComputeReclaimableWalBytes();
+                         store_.GetManifests().ComputeReclaimableWalBytes() + store_.GetPinnedPageBytes();
   for (const CopySet::RemovedCopy& copy : store_.GetRemovedCopies()) {
     for (const pb::PageFileRecord& file : copy.record.page_files()) total_bytes += file.index_offset();
     for (const pb::DeltaFileRecord& file : copy.record.delta_files()) total_bytes += file.size_bytes();

@@ -35,7 +35,7 @@ std::optional<WalFileNumber> ParseWalFileName(std::string_view name);
 enum class WalEntryType : uint8_t {
   kChunk = 1,              // An encoded chunk.
   kVolumeEpoch = 2,        // pb::VolumeEpoch.
-  kReadPoints = 3,         // VDL and the minimum read point.
+  kReadPoints = 3,         // VDL, the minimum read point and the pinned snapshots.
   kNewCopy = 4,            // pb::CopyRecord.
   kRunId = 20,             // The run id of the process that writes what follows, and after release 0.2.0 a byte.
   kMetadataPosition = 30,  // pb::MetadataPosition.

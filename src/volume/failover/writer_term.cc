@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/cuts.h"
+#include "protocol/held_redo.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "volume/failover/missed_redo.h"
@@ -117,8 +118,9 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
     is_promoted_ = true;
     // Replicas of the previous writer must attach before their snapshots are known. An empty volume has no version to
     // keep for them, and the wait would keep its initial load from being materialized.
+    const TimePoint promotion_time = GetTime();
     if (!is_empty) Sleep(state_.options.replica_grace_period);
-    AdvanceReadPoint();
+    AdvanceReadPoint(promotion_time + (is_contiguous && !is_empty ? state_.options.silent_replica_timeout : 0ns));
   });
 
   bool was_blocked = false;
@@ -149,15 +151,18 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
   }
 }
 
-void WriterTerm::AdvanceReadPoint() {
+void WriterTerm::AdvanceReadPoint(TimePoint attachment_deadline) {
   const VolumeOptions& options = state_.options;
   ReadPoint read_point(options.max_snapshot_age);
   while (!is_stopped_) {
     const Lsn durable_lsn = log_writer_->GetDurableLsn();
     const uint32_t held_percent = log_writer_->GetHeldPercent();
-    const Lsn oldest_snapshot = std::min({listener_.GetOldestSnapshot(), publisher_->GetOldestSnapshot(held_percent),
-                                          verifications_.GetOldestSnapshot()});
-    log_writer_->SetMinReadPoint(read_point.Advance(GetTime(), durable_lsn, oldest_snapshot, held_percent));
+    SnapshotList snapshots = listener_.ListSnapshots();
+    publisher_->AddSnapshots(held_percent, snapshots);
+    snapshots.LowerBound(verifications_.GetOldestSnapshot());
+    if (GetTime() < attachment_deadline && held_percent <= kLongSnapshotHeldPercent) snapshots.LowerBound(Lsn());
+    const Lsn lsn = read_point.Advance(GetTime(), durable_lsn, snapshots, held_percent, log_writer_->IsPinRequested());
+    log_writer_->SetMinReadPoint(lsn, read_point.ListPinnedSnapshots());
     Sleep(options.heartbeat_period / 2);
   }
 }

@@ -52,7 +52,8 @@ class WriterTerm {
                         bool is_contiguous);
   void OpenLog(const RecoveredLog& log, std::span<const BatchPointer> kept_batches);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
-  void AdvanceReadPoint();
+  // Until `attachment_deadline`, replicas that have not attached yet hold it back, like silent ones.
+  void AdvanceReadPoint(TimePoint attachment_deadline);
   // Reads the switchover request alone, in the background. A path that drops large packets passes that and the lease's
   // renewals, but no view with changed memberships.
   void StartSwitchoverRead();

@@ -179,7 +179,9 @@ absl::Status RedoFollower::SendReports(Attachment& attachment, Epoch epoch) {
     pb::ReplicaReport report;
     report.set_position(position.GetValue());
     report.set_previous_position((previous_position == Lsn() ? position : previous_position).GetValue());
-    report.set_oldest_snapshot(listener_.GetOldestSnapshot().GetValue());
+    const SnapshotList snapshots = listener_.ListSnapshots();
+    report.set_snapshot_bound(snapshots.bound.GetValue());
+    for (const Lsn lsn : snapshots.lsns) report.add_snapshots(lsn.GetValue());
     report.set_is_busy(std::exchange(attachment.apply_duration, {}) > (now - attachment.report_time) / 2);
     report.set_is_receiving_transaction(now - attachment.incomplete_frame_time <= options.max_forwarding_lag);
     attachment.report_time = now;

@@ -53,7 +53,7 @@ RedoPublisher::Attachment RedoPublisher::AttachReplica(const pb::OpenRedoStream&
   // minimum read point cannot have passed that.
   Replica& replica = replicas_[request.replica()];
   replica.site = request.site();
-  replica.oldest_snapshot = Lsn();
+  replica.snapshots.bound = Lsn();
   replica.report_time = GetTime();
   backlog_.SetIsNeeded(true);
   const Lsn durable_lsn = state_.commit_lsn.GetLsn();
@@ -125,7 +125,8 @@ absl::Status RedoPublisher::ReceiveReports(Channel& channel, ForwardingTree::Mem
     tree_.HandleReport(member, report, now);
     Replica& replica = replicas_[member.request.replica()];
     replica.position = member.position;
-    replica.oldest_snapshot = Lsn::FromValue(report.oldest_snapshot());
+    replica.snapshots = {.bound = Lsn::FromValue(report.snapshot_bound())};
+    for (const uint64_t lsn : report.snapshots()) replica.snapshots.AddSnapshot(Lsn::FromValue(lsn));
     replica.report_time = now;
     replica.forwarder = member.source == nullptr ? "" : member.source->request.replica();
     if (report.previous_position() == report.position()) continue;
@@ -139,16 +140,15 @@ bool RedoPublisher::IsRecent(const Replica& replica, TimePoint now) const {
   return now - replica.report_time < state_.options.replica_grace_period;
 }
 
-Lsn RedoPublisher::GetOldestSnapshot(uint32_t held_percent) const {
+void RedoPublisher::AddSnapshots(uint32_t held_percent, SnapshotList& snapshots) const {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
-  Lsn oldest_snapshot = Lsn::GetMax();
   for (const auto& [name, replica] : replicas_) {
-    const bool is_awaited =
-        held_percent <= kLongSnapshotHeldPercent && now - replica.report_time < state_.options.silent_replica_timeout;
-    if (IsRecent(replica, now) || is_awaited) oldest_snapshot = std::min(oldest_snapshot, replica.oldest_snapshot);
+    const bool is_recent = IsRecent(replica, now);
+    if (!is_recent && now - replica.report_time >= state_.options.silent_replica_timeout) continue;
+    for (const Lsn lsn : replica.snapshots.lsns) snapshots.AddSnapshot(lsn);
+    if (is_recent || held_percent <= kLongSnapshotHeldPercent) snapshots.LowerBound(replica.snapshots.bound);
   }
-  return oldest_snapshot;
 }
 
 std::string RedoPublisher::SelectLikelySuccessor() {

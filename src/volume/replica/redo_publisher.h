@@ -6,6 +6,7 @@
 #include <string>
 
 #include "protocol/server.pb.h"
+#include "protocol/snapshot_list.h"
 #include "rpc/channel.h"
 #include "volume/latency_window.h"
 #include "volume/replica/forwarding_tree.h"
@@ -26,8 +27,9 @@ class RedoPublisher {
   // Ends each replica's stream at its next report.
   void StopStreams() { is_stopped_ = true; }
 
-  // The oldest snapshot of any replica heard from recently, or Lsn::GetMax(). A high `held_percent` shortens that time.
-  [[nodiscard]] Lsn GetOldestSnapshot(uint32_t held_percent) const;
+  // Adds the snapshots of the replicas heard from recently. With a high `held_percent`, a silent replica's bound is
+  // ignored sooner than its listed snapshots.
+  void AddSnapshots(uint32_t held_percent, SnapshotList& snapshots) const;
   // A recent replica, if possible one that survives the loss of this site, and the same one for as long as it
   // qualifies. Empty if there is none.
   std::string SelectLikelySuccessor();
@@ -37,7 +39,7 @@ class RedoPublisher {
   struct Replica {
     std::string site;
     Lsn position;
-    Lsn oldest_snapshot;
+    SnapshotList snapshots;
     TimePoint report_time;
     LatencyWindow lags;
     std::string forwarder;

@@ -89,6 +89,7 @@ void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& c
     spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(cause));
   }
   held_percent_ = 0;
+  requests_pin_ = false;
   if (silent_since >= silent_since_.load()) return;
   silent_since_ = silent_since;
   owner_.HandleHealthChange();
@@ -226,6 +227,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     if (answered_frame_count_ + 1 >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
   }
   held_percent_.store(reply_.held_percent(), std::memory_order_relaxed);
+  requests_pin_.store(reply_.requests_pin(), std::memory_order_relaxed);
   const bool has_levels = reply_.has_held_space_levels();
   projected_space_level_.store(has_levels ? reply_.held_space_levels().projected() : reply_.space_level(),
                                std::memory_order_relaxed);
@@ -281,7 +283,7 @@ void AppendStream::QueueFrame(Channel& channel) {
   const std::string_view chunks = GetFramePrefix(std::string_view(queue_).substr(queue_offset_));
   const AppendFrame header = owner_.GetFrameHeader();
   std::string& output = channel.BeginFrame();
-  AppendFrameHeader(header.durable_lsn, header.min_read_point, output);
+  AppendFrameHeader(header.durable_lsn, header.min_read_point, output, header.pinned_snapshots);
   output.append(chunks);
   channel.EndFrame();
   queue_offset_ += chunks.size();

@@ -73,6 +73,7 @@ class AppendStream {
   [[nodiscard]] NodeHealth GetHealth() const {
     return {silent_since_, incarnation_, held_percent_, space_level_, projected_space_level_, released_space_level_};
   }
+  [[nodiscard]] bool IsPinRequested() const { return requests_pin_; }
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -138,6 +139,7 @@ class AppendStream {
   std::atomic<bool> is_relayed_ = false;
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint32_t> held_percent_ = 0;
+  std::atomic<bool> requests_pin_ = false;
   std::atomic<pb::SpaceLevel> space_level_ = pb::SPACE_SUFFICIENT;
   std::atomic<pb::SpaceLevel> projected_space_level_ = pb::SPACE_SUFFICIENT;
   std::atomic<pb::SpaceLevel> released_space_level_ = pb::SPACE_SUFFICIENT;

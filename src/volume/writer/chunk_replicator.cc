@@ -100,6 +100,12 @@ uint32_t ChunkReplicator::GetHeldPercent() const {
   return held_percent;
 }
 
+bool ChunkReplicator::IsPinRequested() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(streams_,
+                             [](const auto& stream) { return stream != nullptr && stream->IsPinRequested(); });
+}
+
 void ChunkReplicator::FillStatus(pb::ServerStatus& status) const {
   const std::scoped_lock lock(mutex_);
   for (const auto& stream : streams_) {

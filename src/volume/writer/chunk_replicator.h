@@ -58,6 +58,8 @@ class ChunkReplicator : protected AppendStream::Owner {
   void CollectState(ReplicationState& state) const;
   // The highest AppendReply.held_percent of any reachable node.
   [[nodiscard]] uint32_t GetHeldPercent() const;
+  // True if any reachable node has set AppendReply.requests_pin.
+  [[nodiscard]] bool IsPinRequested() const;
   // Adds to the counts of what was sent.
   void FillStatus(pb::ServerStatus& status) const;
 

@@ -115,10 +115,23 @@ bool LogWriter::WaitForDistribution(TimePoint deadline) {
   return true;
 }
 
+void LogWriter::SetMinReadPoint(Lsn lsn, PinnedSnapshots pinned_snapshots) {
+  const std::scoped_lock lock(read_point_mutex_);
+  pinned_snapshots_ = std::move(pinned_snapshots);
+  has_pinned_snapshots_ = !pinned_snapshots_.empty();
+  min_read_point_ = lsn;
+}
+
 AppendFrame LogWriter::GetFrameHeader() const {
-  // In this order, so that the minimum read point is at most the durable LSN.
-  const Lsn min_read_point = min_read_point_;
-  return {GetDurableLsn(), min_read_point, {}};
+  // In this order, so that the minimum read point has its pinned snapshots, and is at most the durable LSN.
+  AppendFrame header{.min_read_point = min_read_point_};
+  if (has_pinned_snapshots_) {
+    const std::scoped_lock lock(read_point_mutex_);
+    header.min_read_point = min_read_point_;
+    header.pinned_snapshots = pinned_snapshots_;
+  }
+  header.durable_lsn = GetDurableLsn();
+  return header;
 }
 
 ChunkReplicator::Callbacks LogWriter::GetCommitCallbacks() {

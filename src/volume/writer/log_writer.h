@@ -46,7 +46,7 @@ class LogWriter {
   // Permanently disconnects from the nodes. AdoptRoutes must not follow.
   void StopStreams();
   // At most GetDurableLsn.
-  void SetMinReadPoint(Lsn lsn) { min_read_point_ = lsn; }
+  void SetMinReadPoint(Lsn lsn, PinnedSnapshots pinned_snapshots);
 
   // Reevaluates availability, and resends chunks that are stuck. Call it from one fiber, in a loop: it first
   // suspends for up to `period`, or until a node's health changes.
@@ -61,6 +61,7 @@ class LogWriter {
   [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const { return data_.GetMembersAt(route, lsn); }
   // The highest AppendReply.held_percent of any reachable data node, or 100 with Availability::needs_held_space.
   [[nodiscard]] uint32_t GetHeldPercent() const { return admission_.NeedsHeldSpace() ? 100 : data_.GetHeldPercent(); }
+  [[nodiscard]] bool IsPinRequested() const { return data_.IsPinRequested(); }
   void FillStatus(pb::ServerStatus& status);
 
  private:
@@ -89,6 +90,10 @@ class LogWriter {
 
   alignas(64) std::atomic<uint32_t> segment_count_ = 0;
   std::atomic<Lsn> min_read_point_;
+  // Saves frames the lock, which makes `pinned_snapshots_` consistent with `min_read_point_`.
+  std::atomic<bool> has_pinned_snapshots_ = false;
+  mutable std::mutex read_point_mutex_;
+  PinnedSnapshots pinned_snapshots_;
   alignas(64) std::atomic<Lsn> sealed_lsn_;
   // The end of the last batch that has its commit quorums, of the last such that ends a transaction, and the former's
   // round.

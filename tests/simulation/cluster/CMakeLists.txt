@@ -43,6 +43,7 @@ hexad_add_test(simulated_cluster_test
           log_only_base_test.cc
           log_path_test.cc
           log_recovery_test.cc
+          long_snapshot_test.cc
           membership_announcement_test.cc
           quorum_known_issues_test.cc volume_known_issues_test.cc
   LIBRARIES hexad_simulated_cluster)
@@ -56,11 +57,11 @@ set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PR
   PASS_REGULAR_EXPRESSION "no commit until etcd returned")
 hexad_add_known_issues(simulated_cluster_test CrashLoopRestartsMoveInSiteOutage)
 hexad_add_known_issues(simulated_cluster_test
-  CommitLargerThanRedoMemoryDelaysOthers FailoverExpiresSnapshotOfLateReplica
+  CommitLargerThanRedoMemoryDelaysOthers
   LargeCommitOnSlowLinksDeposesWriter
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController
-  RedoPressureExpiresSnapshot RepairWaitsForDeclareLostAfterReboots RepairWaitsIfAllLogOnlyVotersLag
+  RepairWaitsForDeclareLostAfterReboots RepairWaitsIfAllLogOnlyVotersLag
   NewCopyFetchesLogAfterWaitingForTransferSlot RestoredEtcdDelaysFailover
   StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
   WritesWaitForTransferOfWholeSegment OverloadTimesOutEveryCommit)

@@ -6,103 +6,11 @@
 #include <deque>
 #include <optional>
 
-#include "simulation/cluster/page_engine.h"
-#include "simulation/cluster/scripted_scenario.h"
+#include "simulation/cluster/snapshot_engine.h"
 #include "simulation/known_issue.h"
 
-namespace hexad::simulation {
+namespace hexad::simulation::snapshot_engine {
 namespace {
-
-constexpr uint64_t kMiB = 1 << 20;
-constexpr size_t kContentBytes = 8000;
-constexpr PageId kMarkerPage{0, 1};
-
-class SnapshotEngine : public PageEngine {
- public:
-  using PageEngine::PageEngine;
-
-  void HoldSnapshot() { snapshot_ = PageEngine::GetOldestSnapshot(); }
-  void ReleaseSnapshot() { snapshot_.reset(); }
-  Lsn GetOldestSnapshot() override { return snapshot_.value_or(PageEngine::GetOldestSnapshot()); }
-
-  // `hook` runs at the end of each HandleRedo.
-  void SetRedoHook(std::function<void()> hook) { redo_hook_ = std::move(hook); }
-  void HandleRedo(std::span<const RedoRecord> records, Lsn position) override {
-    PageEngine::HandleRedo(records, position);
-    if (redo_hook_) redo_hook_();
-  }
-
-  absl::Status CommitMarker(char marker, Duration timeout = 10s) {
-    RedoTransaction transaction;
-    AddPage(kMarkerPage, std::string(1, marker), transaction);
-    return Commit(transaction, timeout);
-  }
-
-  // Reads at the held snapshot, or else at the durable LSN.
-  absl::StatusOr<char> ReadMarker() {
-    const auto page = std::make_unique<Page>();
-    absl::Status status;
-    UseVolume([&](volume::Volume& volume) {
-      status = volume.ReadPage(kMarkerPage, GetOldestSnapshot(), *page, GetTime() + 10s);
-    });
-    if (!status.ok()) return status;
-    return page->payload[kSlotArrayOffset];
-  }
-
-  // Only OutOfRange, the error for a collected version, returns false without failing the test.
-  bool IsSnapshotReadable(char expected_marker) {
-    const absl::StatusOr<char> marker = ReadMarker();
-    if (absl::IsOutOfRange(marker.status())) return false;
-    EXPECT_EQ(marker, absl::StatusOr<char>(expected_marker));
-    return true;
-  }
-
- private:
-  std::optional<Lsn> snapshot_;
-  std::function<void()> redo_hook_;
-};
-
-// The first one starts as the writer.
-using Engines = std::deque<SnapshotEngine>;
-
-// One segment, and the default options of storage nodes and servers.
-ClusterConfiguration CreateConfiguration() {
-  ClusterConfiguration configuration = CreateSmallConfiguration();
-  configuration.server_count = 0;
-  configuration.controller.initial_segment_count = 1;
-  configuration.controller.pages_per_segment = 32'768;
-  configuration.volume = {};
-  configuration.storage = {};
-  return configuration;
-}
-
-// Starts a server in each of `sites`, and returns the result of `check_requirement`.
-bool RunWithEngines(uint64_t seed, const ClusterConfiguration& configuration, std::initializer_list<const char*> sites,
-                    const std::function<bool(Scenario&, Engines&)>& check_requirement) {
-  Engines engines;
-  Scenario scenario(seed, configuration);
-  bool is_satisfied = false;
-  scenario.GetSimulator().RunFiber([&](Environment&) {
-    for (const char* site : sites) {
-      const PageEngine& engine = engines.emplace_back(scenario, fmt::format("engine-{}", site), site);
-      ASSERT_TRUE(WaitUntil([&] { return engine.IsPromoted() || engine.IsAttached(); }, 20s));
-    }
-    scenario.GetOperator().RequireRedundancy();
-    is_satisfied = check_requirement(scenario, engines);
-  });
-  return is_satisfied;
-}
-
-// Fills the `page_count` pages after kMarkerPage with incompressible bytes.
-RedoTransaction CreateTransaction(Scenario& scenario, PageIndex page_count) {
-  RedoTransaction transaction;
-  std::string contents(kContentBytes, '\0');
-  for (PageIndex index = 1; index <= page_count; ++index) {
-    for (char& byte : contents) byte = static_cast<char>(scenario.GetSimulator().GetRandom().DrawIndex(256));
-    PageEngine::AddPage({0, kMarkerPage.index + index}, contents, transaction);
-  }
-  return transaction;
-}
 
 // The segment of 10 GiB and the links of 287 MB/s in docs/scale.md are both divided by kScaleDivisor.
 TEST(KnownIssueTest, DISABLED_WritesWaitForTransferOfWholeSegment) {
@@ -232,52 +140,6 @@ TEST(RestoredDiskTest, TwoRebootsLoseNoCommit) {
   });
 }
 
-TEST(KnownIssueTest, DISABLED_RedoPressureExpiresSnapshot) {
-  ExpectRequirement([](uint64_t seed, bool exceeds_redo_memory) {
-    ClusterConfiguration configuration = CreateConfiguration();
-    configuration.storage.max_redo_age = 1s;
-    if (exceeds_redo_memory) configuration.storage.redo_memory_bytes = kMiB;
-    return RunWithEngines(seed, configuration, {"a"}, [&](Scenario& scenario, Engines& engines) {
-      SnapshotEngine& writer = engines[0];
-      EXPECT_EQ(writer.CommitMarker('a'), absl::OkStatus());
-      writer.HoldSnapshot();
-      const TimePoint snapshot_time = GetTime();
-      EXPECT_EQ(writer.CommitMarker('b'), absl::OkStatus());
-      for (int commit_count = 0; commit_count < 20; ++commit_count) {
-        EXPECT_EQ(writer.Commit(CreateTransaction(scenario, 12), 10s), absl::OkStatus());
-        Sleep(1s);
-      }
-      EXPECT_LT(GetTime() - snapshot_time, configuration.volume.max_snapshot_age / 2);
-      return writer.IsSnapshotReadable('a');
-    });
-  });
-}
-
-TEST(KnownIssueTest, DISABLED_FailoverExpiresSnapshotOfLateReplica) {
-  ClusterConfiguration configuration = CreateConfiguration();
-  configuration.storage.max_redo_age = 1s;
-  ExpectRequirement([&](uint64_t seed, bool is_replica_late) {
-    return RunWithEngines(seed, configuration, {"a", "b", "c"}, [&](Scenario& scenario, Engines& engines) {
-      SnapshotEngine& successor = engines[1];
-      SnapshotEngine& replica = engines[2];
-      EXPECT_EQ(engines[0].CommitMarker('a'), absl::OkStatus());
-      Sleep(1s);
-      replica.HoldSnapshot();
-      const TimePoint snapshot_time = GetTime();
-      scenario.GetSimulator().IsolateMachine(replica.GetMachine());
-      engines[0].GetMachine().Kill();
-      HEXAD_CHECK(WaitUntil([&] { return successor.IsPromoted(); }, 10s));
-      EXPECT_EQ(successor.CommitMarker('b'), absl::OkStatus());
-      Sleep(is_replica_late ? 6s : 1s);
-      scenario.GetSimulator().ReconnectMachine(replica.GetMachine());
-      Sleep(10s);
-      EXPECT_EQ(replica.GetRecordCount(), 2);
-      EXPECT_LT(GetTime() - snapshot_time, configuration.volume.max_snapshot_age / 2);
-      return replica.IsSnapshotReadable('a');
-    });
-  });
-}
-
 // See journal/bugs/paused_replica_cannot_read_delivered_position.md.
 TEST(KnownIssueTest, DISABLED_PausedReplicaCannotReadDeliveredPosition) {
   ClusterConfiguration configuration = CreateConfiguration();
@@ -402,4 +264,4 @@ TEST(HeldBacklogTest, CommitsCompleteWhileAllNodesMaterializeIt) {
 }
 
 }  // namespace
-}  // namespace hexad::simulation
+}  // namespace hexad::simulation::snapshot_engine

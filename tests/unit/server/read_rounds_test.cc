@@ -9,6 +9,7 @@
 #include "absl/strings/str_split.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
+#include "simulation/known_issue.h"
 #include "simulation/simulator.h"
 #include "unit/server/test_client.h"
 #include "unit/sql/sql_fixture.h"
@@ -434,6 +435,26 @@ TEST_P(RoleTest, OldSnapshotTakesOneMoreRoundOnce) {
     EXPECT_THAT(scan.reply, HasSubstr("D:8000 "));
     EXPECT_LE(scan.round_count, kMaxScanRoundCount);
     EXPECT_LE(scan.read_count, kFillerLeafCount + 20);
+  });
+}
+
+// See journal/bugs/long_report.md.
+TEST(KnownIssueTest, DISABLED_OldSnapshotReadsCachedTableFromStorage) {
+  simulation::ExpectRequirement([](uint64_t /*seed*/, bool is_snapshot_old) {
+    size_t read_count = 0;
+    RunWithDatabase(Role::kWriter, [&](Database& database) {
+      const std::unique_ptr<TestClient> client = database.Connect();
+      if (is_snapshot_old)
+        client->RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM filler WHERE id = 0");
+      for (int count = 0; count < 3; ++count) database.Write("UPDATE accounts SET balance = balance + 1");
+      for (int count = 0; count < 2; ++count) {
+        const Database::Result scan =
+            database.MeasureRequest(*client, EncodeQuery("SELECT min(balance) FROM accounts"));
+        EXPECT_THAT(scan.reply, HasSubstr(is_snapshot_old ? "D:0 " : "D:3 "));
+        read_count = scan.read_count;
+      }
+    });
+    return read_count == 0;
   });
 }
 

@@ -4,7 +4,7 @@ hexad_add_test(storage_test
     disk_errors_test.cc
     catch_up_known_issue_test.cc
     disk_space_test.cc
-    fetch_limit_known_issue_test.cc
+    fetch_limit_test.cc
     file_remover_test.cc
     invalid_page_test.cc
     low_space_known_issue_test.cc
@@ -23,13 +23,13 @@ hexad_add_test(storage_test
     pages/cleaning_test.cc
     pages/match_reuse_test.cc
     pages/page_cache_test.cc
+    pages/pinned_pages_test.cc
     repair/gossip_test.cc
     repair/priority_semaphore_test.cc
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
 hexad_add_known_issues(storage_test
   CatchUpUnderLoadExceedsTwoMinutes FilledNodeCannotMaterializeBacklog LowNodeCannotCleanLargePageFiles)
-hexad_add_known_issues(storage_test SnapshotStopsCatchUpOfNodeWithSpace SparseCommitsDefeatFetchLimit)
 add_test(NAME KnownIssue.TransfersRepeatOnSmallDisk
   COMMAND storage_test --gtest_also_run_disabled_tests --gtest_filter=*AlthoughItExhaustsTheNode)
 set_tests_properties(KnownIssue.TransfersRepeatOnSmallDisk PROPERTIES PASS_REGULAR_EXPRESSION "the copy has not caught up")

@@ -188,7 +188,9 @@ TEST_F(DiskSpaceTest, NodeThatIsLowWithoutItsHeldRedoKeepsSnapshots) {
     SendChunks({0}, "");
     Sleep(1s);
     EXPECT_EQ(GetLastReply(0).space_level(), pb::SPACE_LOW);
-    EXPECT_LE(GetLastReply(0).held_percent(), kMaxHeldPercent);
+    // It has no quota for a long snapshot, but ends no short one.
+    EXPECT_EQ(GetLastReply(0).held_percent(), kMaxHeldPercent);
+    EXPECT_FALSE(GetLastReply(0).requests_pin());
     EXPECT_FALSE(GetLastReply(0).has_held_space_levels());
   });
 }

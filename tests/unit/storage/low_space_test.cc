@@ -124,8 +124,6 @@ TEST_F(LowSpaceTest, CleaningEndsOnADiskThatIsFullOfLivePages) {
   RunTest([&] {
     LoadPages({0});
     ReduceSpace(kReserveBytes * 3 / 4, pb::SPACE_LOW);
-    // The level changes before the dead images of the load have been cleaned.
-    Sleep(5s);
     const uint64_t old_count = GetSimulator().GetProbeCount("storage.pages_cleaned");
     Sleep(60s);
     EXPECT_EQ(GetSimulator().GetProbeCount("storage.pages_cleaned"), old_count);

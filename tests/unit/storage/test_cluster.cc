@@ -186,7 +186,7 @@ void TestCluster::SendFrame(size_t node, std::string_view payload) {
 
 void TestCluster::SendChunks(const NodeList& nodes, std::string_view chunks) {
   std::string payload;
-  AppendFrameHeader(durable_lsn_, min_read_point_, payload);
+  AppendFrameHeader(durable_lsn_, min_read_point_, payload, pinned_snapshots_);
   payload += chunks;
   for (const size_t node : nodes) SendFrame(node, payload);
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metadata/cluster_store.h"
+#include "protocol/snapshot_list.h"
 #include "protocol/storage.pb.h"
 #include "rpc/rpc_client.h"
 #include "simulation/simulator.h"
@@ -68,6 +69,7 @@ class TestCluster {
   // For later frames.
   void SetDurableLsn(Lsn lsn) { durable_lsn_ = lsn; }
   void HoldReadPoint(bool is_held) { is_read_point_held_ = is_held; }
+  PinnedSnapshots& GetPinnedSnapshots() { return pinned_snapshots_; }
   // Tells the node's log-only copy its base, as a controller would. `edit` may change the message first.
   void OfferLogOnlyBase(size_t node, const std::function<void(pb::NodeStatusRequest::LogOnlyBase&)>& edit = {});
   // The last reply on the node's append stream.
@@ -128,6 +130,7 @@ class TestCluster {
   LogModel model_;
   Lsn durable_lsn_;
   Lsn min_read_point_;
+  PinnedSnapshots pinned_snapshots_;
   bool is_read_point_held_ = false;
 };
 

@@ -1,4 +1,5 @@
-// The limit on fetching redo that a snapshot holds, which applies only while commits are frequent.
+// The limit on fetching redo that a snapshot holds.
+#include "protocol/held_redo.h"
 #include "simulation/known_issue.h"
 #include "unit/storage/test_cluster.h"
 
@@ -13,7 +14,8 @@ struct CatchUpResult {
   pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
 };
 
-// Node 0 returns with `available_bytes` after missing 20 MB of redo that a snapshot holds. Commits continue for 20 s.
+// Node 0 returns with `available_bytes` after missing 20 MB of redo that a snapshot holds. Commits continue for
+// 20 s. The writer pins the snapshot once the node reports that, and the peers must then still serve it.
 CatchUpResult CatchUpDuringSnapshot(uint64_t seed, uint64_t available_bytes, Duration commit_interval) {
   const NodeList peers = {1, 2, 3, 4, 5};
   TestCluster cluster(seed);
@@ -24,6 +26,7 @@ CatchUpResult CatchUpDuringSnapshot(uint64_t seed, uint64_t available_bytes, Dur
   CatchUpResult result;
   cluster.RunTest([&] {
     cluster.CommitChunks(TestCluster::kVoters, 1);
+    const LogModel snapshot = cluster.GetModel();
     cluster.GetMachine(0).Kill();
     simulation::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
     disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + available_bytes;
@@ -36,13 +39,17 @@ CatchUpResult CatchUpDuringSnapshot(uint64_t seed, uint64_t available_bytes, Dur
     for (const TimePoint deadline = GetTime() + 20s; GetTime() < deadline; Sleep(commit_interval)) {
       cluster.CommitChunks(peers, 1, /*record_count=*/1);
       cluster.SendChunks({0}, "");
+      if (cluster.GetLastReply(0).held_percent() <= kMaxHeldPercent) continue;
+      cluster.GetPinnedSnapshots() = {snapshot.GetTail()};
+      cluster.HoldReadPoint(false);
     }
+    EXPECT_TRUE(cluster.HasPages(1, snapshot));
     result = {cluster.GetCopyStatus(0).scl() >= missed_lsn.GetValue(), cluster.GetNodeStatus(0).space_level()};
   });
   return result;
 }
 
-TEST(KnownIssueTest, DISABLED_SnapshotStopsCatchUpOfNodeWithSpace) {
+TEST(FetchLimitTest, SnapshotDoesNotStopCatchUpOfNodeWithSpace) {
   simulation::ExpectRequirement([](uint64_t seed, bool has_small_disk) {
     const CatchUpResult result =
         CatchUpDuringSnapshot(seed, (has_small_disk ? 20 : 60) * kReserveBytes, kShortCommitInterval);
@@ -51,7 +58,7 @@ TEST(KnownIssueTest, DISABLED_SnapshotStopsCatchUpOfNodeWithSpace) {
   });
 }
 
-TEST(KnownIssueTest, DISABLED_SparseCommitsDefeatFetchLimit) {
+TEST(FetchLimitTest, NodeIsNotExhaustedAlthoughCommitsAreSparse) {
   simulation::ExpectRequirement([](uint64_t seed, bool are_commits_sparse) {
     const Duration commit_interval = are_commits_sparse ? Duration(2s) : kShortCommitInterval;
     return CatchUpDuringSnapshot(seed, 9 * kReserveBytes, commit_interval).space_level != pb::SPACE_EXHAUSTED;
