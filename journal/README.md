@@ -268,6 +268,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Status and verification
 
+- [With log nodes, `hexad verify` replaced an expired snapshot with another expired one](bugs/verification_renews_expired_snapshot.md)
 - [A replica without a writer had no lag metric](bugs/detached_replica_has_no_lag_metric.md)
 - [`status --wait` passed between the crashes of a controller](bugs/healthy_while_controller_crashes.md)
 - [`status --wait` passed while a site was far behind](bugs/healthy_while_site_lags.md)
@@ -306,7 +307,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
-- [A writer that outlives a restore of every disk makes the intact log unusable (open)](bugs/restore_under_running_writer.md)
+- [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)
@@ -325,6 +326,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Writer, replicas and the volume library
 
+- [A recovery began to use a log segment that had no read quorum](bugs/log_segment_used_without_read_quorum.md)
 - [A segment that no controller announced blocked failover](bugs/unannounced_segment_blocks_failover.md)
 - [A deposed writer aborted if a TLS handshake began while it restarted](bugs/deposed_writer_aborts_during_restart.md)
 - [A deposed writer answered `hexad_last_commit_lsn()` as a replica](bugs/deposed_writer_answers_as_replica.md)
