@@ -34,7 +34,9 @@ Lsn ReadPoint::Advance(TimePoint now, Lsn durable_lsn, const SnapshotList& snaps
     RaiseReadPoint(history_.front().second, snapshots);
   }
   std::erase_if(pinned_snapshots_, [&](const auto& entry) {
-    return !snapshots.MayContain(entry.first) || now - entry.second > max_snapshot_age_;
+    const bool is_expired = now - entry.second > max_snapshot_age_;
+    if (is_expired) RecordProbe("volume.snapshot_expired");
+    return is_expired || !snapshots.MayContain(entry.first);
   });
   return read_point_;
 }

@@ -26,9 +26,11 @@ TransactionTrace ErrorChecker::BeginTrace(size_t server_index, bool is_writer) c
           .expired_snapshot_count = CountExpiredSnapshots()};
 }
 
-// By the writer's age limit, or by an injected fault.
+// By the writer's age limit, by a node's disk quota, or by an injected fault.
 uint64_t ErrorChecker::CountExpiredSnapshots() const {
-  return simulator_.GetProbeCount("volume.snapshot_expired") + simulator_.GetProbeCount("fault.collected_version");
+  return simulator_.GetProbeCount("volume.snapshot_expired") +
+         simulator_.GetProbeCount("storage.pinned_snapshot_expired") +
+         simulator_.GetProbeCount("fault.collected_version");
 }
 
 bool ErrorChecker::IsRecordedWriter(size_t server_index) const {
