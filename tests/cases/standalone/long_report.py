@@ -30,10 +30,13 @@ def begin_report(cluster, server, version):
     return connection
 
 
+def list_node_bytes(cluster, name):
+    return [cluster.get_metrics(node)[f"hexad_storage_{name}_bytes"] for node in NODES]
+
+
 def has_released_redo(cluster):
     """True once every node has pinned pages, and holds no redo for a snapshot."""
-    metrics = [cluster.get_metrics(node) for node in NODES]
-    return all(node["hexad_storage_pinned_page_bytes"] > 0 and node["hexad_storage_held_bytes"] == 0 for node in metrics)
+    return all(list_node_bytes(cluster, "pinned_page")) and not any(list_node_bytes(cluster, "held"))
 
 
 with LocalCluster(format_up_arguments(SETTINGS, nodes_per_site=2, replicas=1, cache_size="32MiB")) as cluster:
@@ -55,4 +58,4 @@ with LocalCluster(format_up_arguments(SETTINGS, nodes_per_site=2, replicas=1, ca
         print_log(f"version={version} result={result}")
         assert result == (ROW_COUNT, version, version)
         report.close()
-    assert wait_until(lambda: all(cluster.get_metrics(node)["hexad_storage_pinned_page_bytes"] == 0 for node in NODES), 120)
+    assert wait_until(lambda: not any(list_node_bytes(cluster, "pinned_page")), 120)
