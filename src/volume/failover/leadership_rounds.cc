@@ -15,7 +15,12 @@ namespace {
 
 // Probes overlap, so that a read waits for little more than one round trip, but each costs four messages and wake-ups.
 constexpr size_t kMaxPendingProbeCount = 4;
-constexpr Duration kMinOverlapInterval = 50us;
+static int GetVariant(const char* name, int default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::atoi(text);
+}
+const int kVariant = GetVariant("HX", 0);
+const Duration kMinOverlapInterval = GetVariant("HI", 50) * 1us;
 // Under write load, a longer round trip shows a distant or busy network, so probes no longer overlap.
 constexpr Duration kMaxOverlappedRoundTripBesideBatches = 1ms;
 // A probe goes to the other voters too after two round trips, and at least this long.
@@ -63,6 +68,7 @@ void LeadershipRounds::RunTimers() {
     std::unique_lock lock(mutex_);
     const TimePoint deadline = timer_time_;
     lock.unlock();
+    if ((kVariant & 2) && is_polling_.load()) ExpectWork(GetTime());
     if (timer_moved_.Wait(deadline)) continue;
     lock.lock();
     timer_time_ = kNoDeadline;
@@ -142,7 +148,7 @@ void LeadershipRounds::SelectRoute(TimePoint now) {
   witnesses_.clear();
   for (const Node* node : route_->nodes) {
     witnesses_.push_back(
-        {ProbeClient(state_.environment.GetNetwork(), loop_, *node), Backoff(state_.environment, kQueryBackoff)});
+        {ProbeClient(state_.environment.GetNetwork(), (kVariant & 1) ? node->loop : (kVariant & 4) ? *state_.topology.GetCallLoops()[witnesses_.size() % state_.topology.GetCallLoops().size()] : loop_, *node), Backoff(state_.environment, kQueryBackoff)});
   }
 }
 

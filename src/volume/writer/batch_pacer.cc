@@ -10,6 +10,11 @@ namespace {
 
 // With this many batches in flight, the interval grows with the latency. Further batches would shorten a commit by
 // little, and where the latency comes from a queue of packets they would lengthen it.
+static int GetVariant(const char* name, int default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::atoi(text);
+}
+const int kBatches = GetVariant("HB", 2);
 constexpr int kMinBatchCountForPacing = 3;
 constexpr Duration kMaxSustainedLatency = 30ms;
 
@@ -26,7 +31,7 @@ Duration BatchPacer::WaitForWindow(size_t message_count) {
         rounds_.size() < kMinBatchCountForPacing
             ? options_.max_batch_interval
             : std::max(options_.max_batch_interval, sustained_latency_ / kMinBatchCountForPacing);
-    return std::max(min_interval, std::min(smoothed_latency_ / options_.batches_per_round_trip, max_interval));
+    return std::max(min_interval, std::min(smoothed_latency_ / kBatches, max_interval));
   }
   // The latency includes the wait for the seal, so half of it keeps about one batch in flight
   // (journal/decisions/scale.md).

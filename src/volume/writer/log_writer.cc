@@ -5,9 +5,16 @@
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
+#include "runtime/polling_hints.h"
 #include "runtime/probe.h"
 
 namespace hexad::volume {
+
+static int GetVariant(const char* name, int default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::atoi(text);
+}
+static const int kVariant = GetVariant("HX", 0);
 
 LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<const BatchPointer> kept_batches,
                      SiteSilence inherited_silence, LeadershipRounds& rounds, Callbacks callbacks)
@@ -89,6 +96,7 @@ void LogWriter::RunSealer() {
       SleepUntil(last_seal_time + interval);
     }
     last_seal_time = GetTime();
+    if (kVariant & 8) ExpectWork(last_seal_time + 1ms);
     const BatchPointer batch = buffer_.SealBatch(*encoder_);
     is_backlogged = buffer_.HasUnsealedRecords();
     pacer_.AddBatch(*batch, rounds_.BeginRound());
