@@ -2,7 +2,6 @@ cmake_minimum_required(VERSION 3.25)
 project(hexad VERSION 0.3.0 LANGUAGES C CXX)
 
 option(HEXAD_BUILD_TESTS "Build the tests and microbenchmarks" ON)
-option(HEXAD_INJECT_BUGS "Compile the deliberate bugs of tests/simulation/mutations. Never for production" OFF)
 set(HEXAD_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
 
 include(GNUInstallDirs)

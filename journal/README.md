@@ -32,6 +32,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
+- [The log segment's deliberate bugs](decisions/log_segment_mutations.md)
 - [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)

@@ -43,8 +43,8 @@ trigger is 20 ms without a completion.
 ## Checks
 
 `LogPathTest` has a scenario for each rule that the design's model omits, and `tests/simulation/mutations/bugs.toml` plants eight bugs in this code. Random seeds
-find four of them, and scenarios the others. 240 seeds missed the absent mark before a large transaction. That an inherited batch completes no leadership
-round has no test: it never reaches `BatchPacer`, which holds the rounds.
+find four of them, and scenarios the others. 240 seeds missed the absent mark before a large transaction.
+[A later entry](log_segment_mutations.md) completes both lists.
 
 ## Measurements
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::controller {
@@ -203,7 +204,8 @@ std::optional<pb::Membership> AdvanceJoint(Segment& segment, const SegmentHealth
     return std::nullopt;
   }
   const MemberSet counted = SelectCountedCopies(segment, health);
-  const MemberSet reached = counted & health.SelectReached(*target_lsn);
+  const bool skips_catch_up = IsBugInjected("log_change_skips_catch_up") && segment.rule.GetFullCopies() == 0;
+  const MemberSet reached = counted & health.SelectReached(skips_catch_up ? Lsn() : *target_lsn);
   if (!segment.rule.IsNextWriteQuorum(reached)) {
     AwaitCatchUp(segment, health, counted & ~reached, *target_lsn, awaited);
     return std::nullopt;

@@ -56,6 +56,7 @@ bool QuorumRule::IsTrustedReadQuorum(const ReadReplies& replies) const {
   const MemberSet verified = replies.verified & ~replies.unverified & ~replies.lost;
   const MemberSet missing = GetMissingVoters(replies);
   if (IsBugInjected("trust_unverified_log_copies") && full_copies_ == 0) return !HasFourVotes(missing);
+  if (IsBugInjected("three_log_replies") && full_copies_ == 0 && std::popcount(verified & voters_) >= 3) return true;
   const int max_old_count = std::clamp(kMaxFaultCount - CountVotes(replies.lost & voters_), 0, kMaxSilentFaultCount);
   // Each old copy adds at most one vote to a write quorum that no reply shows, and only an unverified copy can be old.
   return std::min(CountVotes(missing) + max_old_count, CountVotes(voters_ & ~verified)) < kWriteQuorumSize &&

@@ -1,10 +1,6 @@
 find_package(prometheus-cpp REQUIRED)
 pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing)
 
-# A header instead of a compiler flag, so that the preset `mutations` shares most cached objects with `release`.
-file(CONFIGURE OUTPUT ${HEXAD_GENERATED_DIRECTORY}/runtime/bug_injection_config.h
-     CONTENT "#pragma once\n#cmakedefine01 HEXAD_INJECT_BUGS\n")
-
 hexad_add_library(runtime
   SOURCES
     authenticator.cc

@@ -4,12 +4,10 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "runtime/bug_injection_config.h"
-
 namespace hexad {
 
-#if HEXAD_INJECT_BUGS
-// True if the environment variable HEXAD_INJECTED_BUG equals `name`. Only the preset `mutations` builds this version.
+#ifdef HEXAD_INJECT_BUGS
+// True if the environment variable HEXAD_INJECTED_BUG equals `name`. Only the mutation tests build this version.
 inline bool IsBugInjected(std::string_view name) {
   static const char* const injected_name = std::getenv("HEXAD_INJECTED_BUG");
   return injected_name != nullptr && name == injected_name;

@@ -24,7 +24,7 @@ bool PageTail::InitializesPage() const { return hexad::InitializesPage(records_.
 
 absl::Status PageTail::ApplyRecords(Page& page) const {
   for (const RedoRecord& record : records_) {
-    if (record.lsn <= page.lsn) continue;
+    if (record.lsn <= page.lsn && !IsBugInjected("read_reapplies_records")) continue;
     RecordProbe("volume.applied_tail_record");
     HEXAD_RETURN_IF_ERROR(ApplyRedo(record, page));
   }

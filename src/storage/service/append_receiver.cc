@@ -4,6 +4,7 @@
 
 #include "protocol/append_frame.h"
 #include "protocol/chunk.h"
+#include "protocol/log_segment.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
@@ -13,6 +14,10 @@ namespace {
 
 constexpr int kOverloadPollsPerPeriod = 50;
 constexpr Duration kArrivalReportPeriod = 100ms;
+
+bool IgnoresFence(const CopyStore& store) {
+  return IsBugInjected("skip_fence") || (IsBugInjected("log_not_fenced") && store.GetCopies().contains(kLogSegment));
+}
 
 }  // namespace
 
@@ -56,7 +61,7 @@ absl::Status AppendReceiver::ReceiveFrames() {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
     WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
-    if (store_.GetEpochs().GetEpoch() != epoch_ && !IsBugInjected("skip_fence")) {
+    if (store_.GetEpochs().GetEpoch() != epoch_ && !IgnoresFence(store_)) {
       RecordProbe("storage.frame_fenced");
       continue;
     }
@@ -167,7 +172,7 @@ absl::Status AppendReceiver::SendReplies() {
 }
 
 bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
-  reply.set_epoch(IsBugInjected("skip_fence") ? epoch_ : store_.GetEpochs().GetEpoch());
+  reply.set_epoch(IgnoresFence(store_) ? epoch_ : store_.GetEpochs().GetEpoch());
   if (reply.epoch() != epoch_) return true;
 
   const uint64_t old_frame_count = frame_count_;
@@ -188,6 +193,11 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   for (const auto& [segment, copy] : store_.GetCopies()) {
     const CopySummary summary{copy->id, copy->membership_epoch, copy->chain.GetScl(), copy->state.GetReportedState()};
     if (std::exchange(*reported++, summary) != summary) copy->GetStatus(*reply.add_copies());
+    if (IsBugInjected("log_acknowledges_past_hole") && segment == kLogSegment && copy->chain.GetHoleEnd()) {
+      pb::CopyStatus& status = *reply.add_copies();
+      copy->GetStatus(status);
+      status.set_scl((*copy->chain.GetHoleEnd() + 1000).GetValue());
+    }
     if (copy->state.NeedsTarget()) reply.set_needs_targets(true);
   }
   return frame_count_ > old_frame_count || !reply.copies().empty() || reply.is_frame_arriving();

@@ -8,6 +8,7 @@
 
 #include "metadata/history.h"
 #include "runtime/backoff.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "volume/failover/claim_throttle.h"
 #include "volume/failover/node_survey.h"
@@ -300,6 +301,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
     claim.set_writer_address(options.peer_address);
     claim.set_writer_token(writer_token);
     claim.set_writer_confirms_reads(true);
+    if (IsBugInjected("claim_forgets_commit_lsn")) claim.clear_commit_lsn();
     claim.set_commit_lsn(std::max(claim.commit_lsn(), view->lease.commit_lsn()));
     pb::Lease lease;
     lease.set_short_term_count(CountShortTerms(state, *view));

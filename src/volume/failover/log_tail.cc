@@ -47,7 +47,7 @@ absl::StatusOr<std::vector<Lsn>> LogTail::ComputeSegmentLsns(std::vector<Lsn> se
       }
       touched_segments.push_back(segment);
     }
-    if (!batch.is_marked) {
+    if (!batch.is_marked || IsBugInjected("recovery_ignores_marks")) {
       if (batch.end != chain_end &&
           (!IsCutAt(volume_epoch, batch.end) || IsBugInjected("recovery_ignores_earlier_cuts")))
         continue;

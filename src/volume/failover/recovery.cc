@@ -103,7 +103,9 @@ class RecoveryAttempt {
 
   // DataLoss if the copies that have answered lack a commit that is known.
   absl::StatusOr<KeptLog> ReadCompleteLog() {
-    HEXAD_ASSIGN_OR_RETURN(KeptLog kept, UsesLogSegment(volume_epoch_) ? ReadLogTail() : ReadDataTails(context_.tail));
+    HEXAD_ASSIGN_OR_RETURN(KeptLog kept, UsesLogSegment(volume_epoch_) && !IsBugInjected("recovery_ignores_log_flag")
+                                             ? ReadLogTail()
+                                             : ReadDataTails(context_.tail));
     if (kept.cut >= GetKnownCommitLsn() || IsBugInjected("ignore_commit_lsn")) return kept;
     return MakeError(absl::StatusCode::kDataLoss,
                      "there were commits up to LSN {}, but the log of the copies that answer ends at LSN {}",
@@ -168,6 +170,12 @@ class RecoveryAttempt {
     kept.cut = CrossCuts(volume_epoch_, log_end_lsn);
     HEXAD_ASSIGN_OR_RETURN(kept.segment_lsns,
                            tail.ComputeSegmentLsns(kept.durable_segment_lsns, log_end_lsn, volume_epoch_));
+    if (IsBugInjected("chain_ends_from_data_copies")) {
+      for (const RoutePointer& route : copies_.GetRoutes()) {
+        kept.segment_lsns[route->segment] =
+            std::min(kept.segment_lsns[route->segment], copies_.FindSource(*route).end.lsn);
+      }
+    }
     return kept;
   }
 

@@ -7,6 +7,7 @@
 #include "protocol/append_frame.h"
 #include "protocol/held_redo.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 
 namespace hexad::volume {
 namespace {
@@ -59,6 +60,9 @@ RedoPublisher::Attachment RedoPublisher::AttachReplica(const pb::OpenRedoStream&
   const Lsn durable_lsn = state_.commit_lsn.GetLsn();
   const Lsn position = Lsn::FromValue(request.position());
   replica.position = backlog_.HasRedoAfter(position) && position <= durable_lsn ? position : durable_lsn;
+  if (IsBugInjected("replica_attaches_at_readable_lsn") && position == Lsn()) {
+    replica.position = state_.tail_index.GetReadableLsn(durable_lsn);
+  }
   Attachment attachment;
   pb::ReplicaAttachment& message = attachment.message;
   message.set_position(replica.position.GetValue());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 
@@ -24,7 +25,10 @@ Distributor::Distributor(const ChunkReplicator::Context& context, WriteAdmission
     : state_(context.state),
       volume_epoch_(context.volume_epoch),
       admission_(admission),
-      durable_lsn_(GetLogStartLsn(volume_epoch_)) {}
+      durable_lsn_(GetLogStartLsn(volume_epoch_)) {
+  const Lsn cut = Lsn::FromValue(volume_epoch_.cuts().rbegin()->last_lsn());
+  if (IsBugInjected("open_raises_vdl")) durable_lsn_ = std::max(GetDurableLsn(), cut);
+}
 
 ChunkReplicator::Callbacks Distributor::GetReplicatorCallbacks() {
   return {.handle_readable_batch = [this](const BatchPointer& batch) { HandleReadableBatch(*batch); },
@@ -62,11 +66,15 @@ void Distributor::Run(DataReplicator& replicator) {
     CheckDecoding(DecodeLogBatch(ConsumeValidChunk(input), buffer, log_batch));
     if (builder.IsEmpty()) append_time = source->append_time;
     CheckDecoding(builder.AddLogBatch(log_batch));
+    if (IsBugInjected("distributor_closes_unmarked_batch") && log_batch.end.GetCounter() % 16 == 0)
+      log_batch.is_marked = true;
+    if (IsBugInjected("distributor_ignores_cuts") && !log_batch.is_marked) continue;
     if (!EndsDistributionBatch(log_batch, volume_epoch_)) continue;
     if (!log_batch.is_marked) RecordProbe("volume.cut_closed_distribution_batch");
     auto batch = std::make_shared<Batch>(
         Batch{.end = log_batch.end, .ends_transaction = log_batch.EndsTransaction(), .append_time = append_time});
     builder.FinishBatch(batch->encoded_chunks, batch->chunks);
+    if (IsBugInjected("trim_at_mark_quorum") && batch->ends_transaction) durable_lsn_ = batch->end;
     replicator.SendBatch(batch);
   }
 }
@@ -77,12 +85,13 @@ void Distributor::HandleReadableBatch(const Batch& batch) {
     state_.segment_positions.RaisePositions(unfinished_positions_);
     unfinished_positions_.clear();
     state_.tail_index.RaiseReadableLsn(batch.end);
+    if (IsBugInjected("trim_at_readable_lsn")) durable_lsn_ = batch.end;
   }
   admission_.CompleteBatches(WriteAdmission::kReadable, batch.end);
 }
 
 void Distributor::HandleCompleteBatch(const Batch& batch) {
-  if (batch.ends_transaction) durable_lsn_ = batch.end;
+  if (batch.ends_transaction) durable_lsn_ = std::max(GetDurableLsn(), batch.end);
   admission_.CompleteBatches(WriteAdmission::kDistributed, batch.end);
 }
 

@@ -113,6 +113,7 @@ void DurabilityTracker::PrefetchSegment(SegmentId segment) const {
 }
 
 void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
+  if (IsBugInjected("log_keeps_old_acknowledgements") && is_log_) return;
   for (Segment& segment : segments_) {
     const bool has_pending_chunks = !segment.pending.empty();
     for (Acknowledgement& counted : segment.counted) {
@@ -134,7 +135,7 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
       target.set_segment(segment.route->segment);
       target.set_copy_id(segment.counted[index].copy_id);
       target.set_membership_epoch(segment.route->membership_epoch);
-      target.set_pgcl(segment.pgcl.GetValue());
+      target.set_pgcl(IsBugInjected("log_target_is_vdl") && is_log_ ? 0 : segment.pgcl.GetValue());
     }
   }
   return targets;
@@ -143,8 +144,9 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
 // Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.
 bool DurabilityTracker::TryCount(Segment& segment, const Acknowledgement& acknowledgement) {
   if (segment.route == nullptr) return false;
-  if (acknowledgement.membership_epoch > segment.membership_epoch && !IsBugInjected("ignore_membership_epoch"))
-    return false;
+  const bool ignores_epoch = segment.route->segment == kLogSegment ? IsBugInjected("log_counts_newer_membership")
+                                                                   : IsBugInjected("ignore_membership_epoch");
+  if (acknowledgement.membership_epoch > segment.membership_epoch && !ignores_epoch) return false;
   const auto counted = std::ranges::find(segment.counted, acknowledgement.copy_id, &Acknowledgement::copy_id);
   // A stream may reach a node that has taken over another's address. Discarding is by stream, so only the copy's own
   // stream counts (I6).
@@ -184,7 +186,8 @@ void DurabilityTracker::AdvanceSegment(Segment& segment) const {
   const PendingChunk* chunk = segment.pending.begin();
   for (; chunk != segment.pending.end(); ++chunk) {
     MemberSet members = GetMembersAt(segment, chunk->end);
-    if (IsBugInjected("acknowledge_on_three_copies") && std::popcount(members) >= 3)
+    if ((is_log_ ? IsBugInjected("three_log_votes") : IsBugInjected("acknowledge_on_three_copies")) &&
+        std::popcount(members) >= 3)
       members = segment.route->rule.GetVoters();
     // The count spares most statuses a read of the route.
     if (std::popcount(members) < kWriteQuorumSize || !IsCommitQuorum(segment.route->rule, members)) break;

@@ -25,7 +25,8 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
       pacer_(state.options),
       admission_(state.options, buffer_, UsesLogSegment(log.volume_epoch)),
       distributor_(UsesLogSegment(log.volume_epoch) ? std::make_unique<Distributor>(context_, admission_) : nullptr),
-      data_(context_, log.segment_lsns, distributor_ ? distributor_->GetReplicatorCallbacks() : GetCommitCallbacks()),
+      data_(context_, IsBugInjected("data_target_is_pgcl") && distributor_ ? log.start_segment_lsns : log.segment_lsns,
+            distributor_ ? distributor_->GetReplicatorCallbacks() : GetCommitCallbacks()),
       sealed_lsn_(GetOpenedLsn(log.volume_epoch)),
       complete_lsn_(GetOpenedLsn(log.volume_epoch)) {
   std::vector<RoutePointer> routes = state.topology.ListRoutes();
@@ -45,6 +46,12 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
     }
     // Commits need not wait until what this server knew to be readable as a replica has been distributed again.
     admission_.CompleteBatches(WriteAdmission::kReadable, state.tail_index.GetReadableLsn(state.commit_lsn.GetLsn()));
+  }
+  if (IsBugInjected("inherited_batch_completes_round") && !kept_batches.empty()) {
+    Spawn(state.distribution_loop, [this, end = log.log_end_lsn] {
+      while (GetDurableLsn() < end) Sleep(100us);
+      rounds_.CompleteRound(rounds_.BeginRound());
+    });
   }
   AdoptRoutes(std::move(routes));
   if (distributor_ != nullptr) distributor_->Start(data_);
@@ -144,7 +151,8 @@ void LogWriter::HandleCompleteBatch(const BatchPointer& batch) {
   }
   if (!IsBugInjected("replica_above_vdl")) callbacks_.handle_complete_batch(batch);
   complete_lsn_ = batch->end;
-  if (batch->ends_transaction) complete_transaction_lsn_ = batch->end;
+  if (batch->ends_transaction || (IsBugInjected("commit_inside_transaction") && distributor_))
+    complete_transaction_lsn_ = batch->end;
   complete_round_ = pacer_.CompleteBatch(*batch);
 }
 

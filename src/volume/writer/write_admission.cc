@@ -27,6 +27,7 @@ WriteAdmission::WriteAdmission(const VolumeOptions& options, const RedoBuffer& b
   backlogs_.push_back({ClampBytes(options.max_undurable_bytes), kMaxBacklogTimeoutCount * options.silence_timeout});
   if (uses_log_segment)
     backlogs_.push_back({ClampBytes(options.max_undistributed_bytes), options.max_undistributed_age});
+  if (IsBugInjected("tight_limits_on_vdl")) backlogs_.back() = backlogs_.front();
   UpdateByteLimit();
 }
 

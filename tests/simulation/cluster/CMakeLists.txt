@@ -42,6 +42,7 @@ hexad_add_test(simulated_cluster_test
           repeated_restore_test.cc
           log_only_base_test.cc
           log_path_test.cc
+          log_quorum_test.cc
           log_recovery_test.cc
           verification_progress_test.cc
           membership_announcement_test.cc

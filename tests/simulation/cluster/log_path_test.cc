@@ -50,6 +50,17 @@ TEST(LogPathOutageTest, StalledNodesPauseNoCommitFromTheStartOfASiteOutage) {
   }
 }
 
+// No site is down, but only four copies of each segment advance, so each stall holds VDL back.
+TEST(LogPathOutageTest, StalledNodePausesNoCommitWhileASiteCatchesUp) {
+  const auto script = [](Scenario& scenario) {
+    scenario.StartLaggingSite();
+    scenario.GetMachine("a0").Pause();
+    scenario.ExpectUninterruptedCommits(2s, 100ms);
+    scenario.GetMachine("a0").Resume();
+  };
+  RunScenario(CreateConfiguration(1), script, 1);
+}
+
 TEST(LogPathOutageTest, FailoverDoesNotWaitForAStalledDataNode) {
   const auto script = [](Scenario& scenario) {
     Machine& writer = scenario.WaitForWriter();
@@ -209,11 +220,58 @@ TEST_P(LogPathTest, ReplicaBelowTheEndOfTheKeptLogDropsItsCache) {
   });
 }
 
+// The last acknowledgement of an inherited batch precedes the fence, and arrives after a successor has committed.
+TEST_P(LogPathTest, InheritedBatchConfirmsNoLeadership) {
+  RunTest([&] {
+    SetDistributionBlocked(*writer_, true);
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    PageEngine& deposed = *writer_;
+    const Machines deposed_machine = {&deposed.GetMachine()};
+    deposed.GetMachine().CutPower();
+    SetDistributionBlocked(deposed, false, "ab");
+    Machine& late_node = scenario_->GetMachine("b1");
+    late_node.GetDisk().GetOptions().sync_latency = {20ms, 20ms};
+    const Epoch opened_epoch = scenario_->ReadVolume().volume->volume_epoch().epoch() + 2;
+    deposed.GetOptions().silence_timeout = 1min;
+    deposed.ForbidRestart();
+    deposed.GetMachine().Restart();
+    // The node has opened the append stream, and is syncing the inherited chunk.
+    ASSERT_TRUE(WaitUntil([&] { return scenario_->GetOperator().FetchNodeStatus(late_node)->epoch() == opened_epoch; },
+                          10s, 1ms));
+    Sleep(5ms);
+    scenario_->SetLinksBlocked({&late_node}, deposed_machine, true);
+    ASSERT_TRUE(WaitUntil([&] { return deposed.IsPromoted(); }, 100ms, 1ms));
+    Sleep(100ms);
+    const uint64_t cut = scenario_->ReadVolume().volume->volume_epoch().cuts().rbegin()->last_lsn();
+    ASSERT_LT(FetchWriterStatus().distributed_lsn(), cut);
+
+    // No fence reaches that node, which would report the new epoch right after its acknowledgement.
+    scenario_->SetLinksBlocked(scenario_->GetNodes(), deposed_machine, true);
+    scenario_->GetSimulator().GetKeyValueStore().BlockHost(deposed.GetMachine());
+    scenario_->SetIsolated({&late_node}, true);
+    writer_ = &engines_.emplace_back(*scenario_, "successor", "b");
+    scenario_->SetLinksBlocked({&writer_->GetMachine()}, {&late_node}, true);
+    ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 10s));
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+
+    Spawn([&] {
+      Sleep(10ms);
+      for (int count = 0; count < 2; ++count) scenario_->SetLinksBlocked({&late_node}, deposed_machine, false);
+    });
+    deposed.UseVolume([&](volume::Volume& volume) {
+      EXPECT_EQ(volume.ConfirmLeadership(GetTime() + 500ms).code(), absl::StatusCode::kDeadlineExceeded)
+          << "stale read";
+    });
+    EXPECT_GE(scenario_->GetOperator().FetchServerStatus(deposed.GetMachine())->distributed_lsn(), cut);
+  });
+}
+
 TEST_P(LogPathTest, CutOfAnUnfinishedTransactionSplitsNoChunk) {
   configuration_.volume.mark_interval = 400ms;
   RunTest([&] {
     // The second commit has no mark.
     for (int index = 0; index < 2; ++index) ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    const Lsn commit_lsn = writer_->GetOldestSnapshot();
     RedoTransaction transaction;
     for (int index = 0; index < 2000; ++index)
       PageEngine::AddPage({kCounterPage.segment, 2}, std::string(4000, 'x'), transaction);
@@ -221,9 +279,22 @@ TEST_P(LogPathTest, CutOfAnUnfinishedTransactionSplitsNoChunk) {
     writer_->GetMachine().Restart();
     Sleep(10ms);
     ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 10s));
+    const Lsn cut = Lsn::FromValue(scenario_->ReadVolume().volume->volume_epoch().cuts().rbegin()->last_lsn());
+    EXPECT_LE(cut, commit_lsn + 1) << "torn transaction";
     ASSERT_EQ(IncrementCounter(), absl::OkStatus());
     EXPECT_TRUE(WaitUntil(
         [&] { return FetchWriterStatus().distributed_lsn() >= writer_->GetOldestSnapshot().GetValue(); }, 2s));
+    ExpectCurrentCounter(*writer_);
+  });
+}
+
+// Only site a has the chunk, so it is not readable and stays in the index.
+TEST_P(LogPathTest, ReadSkipsIndexedRecordsThatTheCopyHas) {
+  RunTest([&] {
+    SetDistributionBlocked(*writer_, true, "bc");
+    scenario_->SetLinksBlocked(ListDataNodes(*scenario_, "a"), ListDataNodes(*scenario_, "bc"), true);
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    Sleep(100ms);
     ExpectCurrentCounter(*writer_);
   });
 }
