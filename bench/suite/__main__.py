@@ -20,6 +20,7 @@ from harness import BINARY, REPOSITORY
 from . import (application_scenarios, fault_scenarios, peer_scenarios, proxy_scenarios, scale_scenarios, sql_scenarios,
                table_scenarios, throughput_scenarios)
 from .context import BenchmarkError, Context
+from .outage_scenarios import measure_outages
 from .results import Result, format_table, plot_latency, write_json
 from .schema_scenarios import measure_identity_keys, measure_online_index, measure_outbox
 
@@ -47,6 +48,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "overload": throughput_scenarios.measure_overload,
     "replicas": throughput_scenarios.measure_replica_cost,
     "failover": fault_scenarios.measure_failover,
+    "outage": measure_outages,
     "proxy": proxy_scenarios.measure_proxy,
     "nodes": scale_scenarios.measure_node_scaling,
     "sql": sql_scenarios.measure_sql,
@@ -65,7 +67,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=int, default=5, help="measured seconds of each run (default 5; 300 counts as sustained)")
     add("--scale", type=float, default=1, help="multiplies every data size (default 1: a million accounts)")
     add("--rate", type=int, default=750_000, help="the target in row changes/s (default 750000)")
-    add("--nodes", type=int, default=60, help="storage nodes of the large cluster of `nodes` (default 60)")
+    add("--nodes", type=int, default=60, help="storage nodes of `nodes` and `outage` (default 60)")
     add("--binary", type=Path, default=BINARY, help="runs the cluster; the load generator stays this build's")
     add("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="passed to `hexad local up`")
     add("--no-peer", action="store_true", help="do not run PostgreSQL")

@@ -1,6 +1,10 @@
 """Compares a large local cluster with a small one."""
 
+import contextlib
 from collections.abc import Iterator
+from typing import Any
+
+from harness import Cluster
 
 from .context import Context
 from .loads import run_generator
@@ -14,17 +18,29 @@ TOTAL_REDO_MEMORY_MIB = 12_288
 MIN_CAPACITY_RATIO = 0.7
 
 
-def measure_cluster(context: Context, node_count: int) -> tuple[Result, Result]:
-    """Returns the results at the moderate rate and at capacity. Both sizes of cluster get the same ledger."""
+def get_ledger_flags(context: Context) -> dict[str, Any]:
+    """The generator's flags for the ledger of --nodes."""
     account_count = context.scale_count(context.node_count // 3 * SEGMENTS_PER_SITE_NODE * ACCOUNTS_PER_SEGMENT)
+    return {"accounts": account_count, "live_entries": False, "verify": "lookup", "threads": 4,
+            "connections": max(16, context.scale_count(2048)), "pipeline_depth": False}
+
+
+@contextlib.contextmanager
+def start_large_cluster(context: Context, node_count: int, **flags: Any) -> Iterator[Cluster]:
+    """Its nodes share the machine's memory, and its clients use the proxy."""
     settings = {"storage.redo_memory": f"{max(32, TOTAL_REDO_MEMORY_MIB // node_count)}MiB",
                 "storage.page_cache_size": "8MiB", "storage.retained_wal_size": "8MiB"}
     # The suite's own range of ports is too small.
-    with context.start_cluster(settings, base_port=False, nodes_per_site=node_count // 3, replicas=1,
-                               segments=node_count // 3 * SEGMENTS_PER_SITE_NODE, cache_size="4GiB") as cluster:
+    with context.start_cluster(settings, base_port=False, nodes_per_site=node_count // 3, cache_size="4GiB",
+                               segments=node_count // 3 * SEGMENTS_PER_SITE_NODE, **flags) as cluster:
         cluster.uses_proxy = True
-        flags = {"accounts": account_count, "live_entries": False, "verify": "lookup", "threads": 4,
-                 "connections": max(16, context.scale_count(2048)), "pipeline_depth": False}
+        yield cluster
+
+
+def measure_cluster(context: Context, node_count: int) -> tuple[Result, Result]:
+    """Returns the results at the moderate rate and at capacity. Both sizes of cluster get the same ledger."""
+    with start_large_cluster(context, node_count, replicas=1) as cluster:
+        flags = get_ledger_flags(context)
         fixed = run_generator(context, cluster, f"{node_count} nodes", None, rate=context.moderate_rate, **flags)
         return fixed, run_generator(context, cluster, "  capacity", None, skip_load=True, **flags)
 

@@ -27,7 +27,7 @@ struct RepairOptions {
   // a site is down, if extra voters complete the write quorum.
   Duration stall_timeout = 30s;
   // With the log segment, replaces `stall_timeout` for a segment that has no copy to spare. Added to `node_timeout` and
-  // `node_poll_period`, it must stay below the 16 s by which VDL may lag.
+  // `node_poll_period`, it must stay below the 30 s by which VDL may lag.
   Duration outage_stall_timeout = 12s;
 
   // Once a site has been down for `site_outage_delay`, each segment gets this many more voters in each other site, so

@@ -106,7 +106,7 @@ struct VolumeOptions {
   // `max_undurable_bytes` then counts the redo that is not on two copies. Writes also wait while this much redo lacks a
   // quorum of its data segment, or any has lacked one for this long.
   size_t max_undistributed_bytes = size_t{1} << 30;
-  Duration max_undistributed_age = 16s;
+  Duration max_undistributed_age = 30s;
   // Each site's third voter gets the log once no pending batch has completed for `spare_delay`, and until
   // `spare_duration` after the last such pause.
   Duration spare_delay = 20ms;

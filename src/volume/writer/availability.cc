@@ -7,6 +7,8 @@
 #include <map>
 #include <ranges>
 
+#include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "volume/writer/durability_tracker.h"
 
 namespace hexad::volume {
@@ -45,6 +47,17 @@ pb::SpaceLevel EvaluateSpace(const QuorumRule& rule, MemberSet answering, SpaceS
   const bool has_space = low_full_copies == 0 || (std::has_single_bit(low_full_copies) &&
                                                   rule.IsWriteQuorum(answering & ~low & rule.GetFullCopies()));
   return has_space ? pb::SPACE_SUFFICIENT : pb::SPACE_LOW;
+}
+
+// `down_sites`, and the sites that are failing or returning and in which no voter of `route` answers.
+SiteSet ExtendDownSites(SiteSet down_sites, const Route& route, MemberSet answering, const OutageHistory& history) {
+  const QuorumRule& rule = route.rule;
+  for (MemberSet missing = rule.GetVoters() & ~answering; missing != 0; missing &= missing - 1) {
+    const Node& node = *route.nodes[std::countr_zero(missing)];
+    const MemberSet site = rule.SelectMembers([&](size_t index) { return route.nodes[index]->site == node.site; });
+    if ((site & rule.GetVoters() & answering) == 0 && history.MayBeInOutage(node)) down_sites.push_back(node.site);
+  }
+  return down_sites;
 }
 
 std::vector<std::string> ListNames(std::span<const Node* const> nodes) {
@@ -112,6 +125,32 @@ SiteSet FindDownSites(std::span<const RoutePointer> routes,
   return down_sites;
 }
 
+void OutageHistory::Update(TimePoint now, std::span<const RoutePointer> routes, std::span<const NodeHealth> health,
+                           const SiteSet& down_sites) {
+  now_ = now;
+  std::erase_if(down_times_, [&](const auto& entry) { return std::ranges::count(down_sites, entry.first) == 0; });
+  for (const std::string_view site : down_sites) down_times_.emplace(site, now);
+  outage_end_times_.resize(health.size(), TimePoint::min());
+  for (size_t index = 0; index < health.size(); ++index) {
+    TimePoint& end_time = outage_end_times_[index];
+    if (health[index].silent_since == kNoDeadline) {
+      end_time = TimePoint::min();
+    } else if (end_time == TimePoint::min()) {
+      end_time = now + detection_time_;
+    }
+  }
+  // Every site is down for a moment while a new writer connects.
+  for (const auto& [site, down_time] : down_times_) {
+    if (now - down_time < detection_time_) continue;
+    for (const RoutePointer& route : routes) {
+      for (const Node* node : route->nodes) {
+        TimePoint& end_time = outage_end_times_[node->index];
+        if (end_time != TimePoint::min() && end_time != kNoDeadline && node->site == site) end_time = kNoDeadline;
+      }
+    }
+  }
+}
+
 bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled, const SiteSet& down_sites) {
   const MemberSet full_copies = rule.GetFullCopies();
   if (full_copies == 0) return rule.IsWriteQuorum(answering);
@@ -125,7 +164,8 @@ bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stal
 }
 
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
-                                  std::span<const NodeHealth> health, TimePoint extended_silence_start) {
+                                  std::span<const NodeHealth> health, TimePoint extended_silence_start,
+                                  OutageHistory* history) {
   Availability availability;
   std::vector<const Node*> unreachable_nodes(health.size());
   std::vector<const Node*> full_nodes(health.size());
@@ -135,6 +175,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     return health[route.nodes[index]->index].silent_since == kNoDeadline;
   });
   availability.is_site_down = !down_sites.empty();
+  if (history != nullptr) history->Update(GetTime(), routes, health, down_sites);
   for (const RoutePointer& route : routes) {
     const MemberSet unusable = unusable_members[&route - routes.data()];
     const QuorumRule& rule = route->rule;
@@ -165,7 +206,9 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
     }
     projected_level = std::max(projected_level, EvaluateSpace(rule, answering, projected_shortage));
     released_level = std::max(released_level, EvaluateSpace(rule, answering, released_shortage));
-    if (!CanAcceptWrites(rule, answering, stalled, down_sites)) {
+    if (!CanAcceptWrites(rule, answering, stalled, down_sites) &&
+        (history == nullptr || IsBugInjected("outage_begins_and_ends_at_once") ||
+         !CanAcceptWrites(rule, answering, stalled, ExtendDownSites(down_sites, *route, answering, *history)))) {
       availability.blocked_segments.push_back(route->segment);
       // The repair may need the space of any member, also of a learner.
       availability.needs_held_space |= has_held_space_pressure;

@@ -1,6 +1,7 @@
 // Decides whether writes are accepted (I12).
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -45,14 +46,38 @@ using SiteSet = absl::InlinedVector<std::string_view, 3>;
 SiteSet FindDownSites(std::span<const RoutePointer> routes,
                       absl::FunctionRef<bool(const Route&, size_t member_index)> is_answering);
 
+// The nodes of a site neither fail nor return at the same instant. This extends an outage to those transitions, for the
+// segments that have no answering voter in the site.
+class OutageHistory {
+ public:
+  // A site's nodes are all found silent within `detection_time` of each other.
+  explicit OutageHistory(Duration detection_time) : detection_time_(detection_time) {}
+
+  // `health` is indexed by Node::index.
+  void Update(TimePoint now, std::span<const RoutePointer> routes, std::span<const NodeHealth> health,
+              const SiteSet& down_sites);
+  // True if `node` has stopped answering within `detection_time`, or has not answered since its site was down.
+  [[nodiscard]] bool MayBeInOutage(const Node& node) const { return now_ < outage_end_times_[node.index]; }
+
+ private:
+  const Duration detection_time_;
+  TimePoint now_;
+  // Since when each site that is down has been so.
+  std::map<std::string, TimePoint, std::less<>> down_times_;
+  // Indexed by Node::index. TimePoint::min() while the node answers.
+  std::vector<TimePoint> outage_end_times_;
+};
+
 // The rule of I12 for one segment. The `stalled` members have been silent for less than `extended_silence_timeout`. A
 // full copy among them counts as reachable if commits can do without it: if a log-only voter of its site answers, or
 // `down_sites` names only other sites.
 bool CanAcceptWrites(const QuorumRule& rule, MemberSet answering, MemberSet stalled, const SiteSet& down_sites);
 
 // `health` is indexed by Node::index, and `unusable_members` like `routes`, which end with the log segment's if that is
-// in use. A member is stalled if it has been silent only since `extended_silence_start`.
+// in use. A member is stalled if it has been silent only since `extended_silence_start`. It updates `history`, which is
+// only for the log segment.
 Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::span<const MemberSet> unusable_members,
-                                  std::span<const NodeHealth> health, TimePoint extended_silence_start);
+                                  std::span<const NodeHealth> health, TimePoint extended_silence_start,
+                                  OutageHistory* history = nullptr);
 
 }  // namespace hexad::volume

@@ -73,8 +73,9 @@ void ChunkReplicator::ResendIfStuck() {
   }
   RecordProbe("volume.resend");
   last_resend_time_ = now;
-  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes.
-  for (const size_t index : tracker_.ListLaggingNodes()) {
+  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes. All of them
+  // lack a batch that is about to be queued.
+  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period)) {
     streams_[index]->GetLoop().Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }

@@ -233,11 +233,13 @@ MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
   return ~GetMembersAt(segments_[GetIndex(segment)], Lsn());
 }
 
-std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
+std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time) const {
+  const auto is_overdue = [&](const PendingChunk& chunk) { return chunk.batch->batch->append_time <= max_append_time; };
   std::set<size_t> node_indexes;
   for (const Segment& segment : segments_) {
-    if (segment.pending.empty()) continue;
-    const Lsn end = segment.pending.back().end;
+    const auto newest = std::find_if(segment.pending.rbegin(), segment.pending.rend(), is_overdue);
+    if (newest == segment.pending.rend()) continue;
+    const Lsn end = newest->end;
     for (size_t index = 0; index < segment.counted.size(); ++index) {
       const Acknowledgement& counted = segment.counted[index];
       const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
@@ -251,15 +253,19 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
 
 std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes,
                                                            std::string& output) const {
+  // During a stall there can be a million pending chunks, so the loop over them reads only this compact table.
+  std::vector<Lsn> scls(segments_.size(), Lsn::GetMax());
+  for (size_t index = 0; index < segments_.size() && !batches_.empty(); ++index) {
+    const auto* counted = std::ranges::find(segments_[index].counted, &node, &Acknowledgement::node);
+    if (counted != segments_[index].counted.end()) scls[index] = counted->scl;
+  }
   const auto get_end = [](const PendingBatch& pending) { return pending.batch->end; };
   for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end); pending != batches_.end();
        ++pending) {
     if (output.size() >= max_bytes) return after_lsn;
     const Batch& batch = *pending->batch;
     for (const ChunkRange& chunk : batch.chunks) {
-      const Segment& segment = segments_[GetIndex(chunk.segment)];
-      const auto* counted = std::ranges::find(segment.counted, &node, &Acknowledgement::node);
-      if (counted != segment.counted.end() && counted->scl < batch.end) output.append(batch.GetChunk(chunk));
+      if (scls[GetIndex(chunk.segment)] < batch.end) output.append(batch.GetChunk(chunk));
     }
     after_lsn = batch.end;
   }

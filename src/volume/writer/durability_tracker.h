@@ -77,8 +77,9 @@ class DurabilityTracker {
   // The members that have reported an unknown SCL.
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
-  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index.
-  [[nodiscard]] std::set<size_t> ListLaggingNodes() const;
+  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. Only batches with an
+  // `append_time` up to `max_append_time` count.
+  [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time) const;
   // Appends, in LSN order, the chunks of untaken batches above `after_lsn` that `node` should hold and has not
   // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue.
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output) const;

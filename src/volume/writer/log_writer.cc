@@ -172,8 +172,9 @@ Availability LogWriter::MonitorNodes(Duration period) {
     replicator->ResendIfStuck();
     replicator->CollectState(replication);
   }
-  Availability availability = EvaluateAvailability(replication.routes, replication.unusable_members, replication.health,
-                                                   now - state_.options.extended_silence_timeout);
+  Availability availability =
+      EvaluateAvailability(replication.routes, replication.unusable_members, replication.health,
+                           now - state_.options.extended_silence_timeout, distributor_ ? &outage_history_ : nullptr);
   // A node that counts as answering may have been silent for almost `silence_timeout`.
   if (!replication.routes.empty()) {
     for (const Node* node : replication.routes.front()->nodes) {

@@ -86,6 +86,8 @@ class LogWriter {
   std::vector<ChunkReplicator*> replicators_{&data_};
   std::unique_ptr<BatchEncoder> encoder_;
   Event health_changed_;
+  // An idle stream notices a failure up to a heartbeat later than a busy one. Only MonitorNodes uses this.
+  OutageHistory outage_history_{3 * state_.options.heartbeat_period};
 
   alignas(64) std::atomic<uint32_t> segment_count_ = 0;
   std::atomic<Lsn> min_read_point_;

@@ -44,6 +44,7 @@ hexad_add_test(simulated_cluster_test
           log_path_test.cc
           log_quorum_test.cc
           log_recovery_test.cc
+          outage_pause_test.cc
           verification_progress_test.cc
           membership_announcement_test.cc
           quorum_known_issues_test.cc volume_known_issues_test.cc

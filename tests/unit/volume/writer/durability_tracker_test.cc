@@ -168,7 +168,16 @@ TEST_F(DurabilityTrackerTest, OnlyNodesThatOweChunkWithoutQuorumAreLagging) {
   Acknowledge({0, 8}, 0, 1);
   // Node 9 has the chunk, although its acknowledgement does not count yet.
   Acknowledge({9}, 0, 1, /*membership_epoch=*/2);
-  EXPECT_EQ(tracker_.ListLaggingNodes(), (std::set<size_t>{1, 4, 5}));
+  EXPECT_EQ(tracker_.ListLaggingNodes(TimePoint()), (std::set<size_t>{1, 4, 5}));
+}
+
+TEST_F(DurabilityTrackerTest, RecentBatchMakesNoNodeLagging) {
+  AddBatch(1, 0);
+  Acknowledge({0, 1, 4}, 0, 1);
+  tracker_.AddBatch(std::make_shared<Batch>(
+      Batch{.end = Lsn(2, 2), .append_time = TimePoint(1s), .encoded_chunks = "22", .chunks = {{0, 0, 1}, {1, 1, 1}}}));
+  EXPECT_EQ(tracker_.ListLaggingNodes(TimePoint(999ms)), (std::set<size_t>{5, 8, 9}));
+  EXPECT_EQ(tracker_.ListLaggingNodes(TimePoint(1s)), (std::set<size_t>{0, 1, 4, 5, 8, 9}));
 }
 
 }  // namespace

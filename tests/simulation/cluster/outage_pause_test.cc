@@ -1,0 +1,169 @@
+// The pauses that site outages and failovers cause on the log path, with the default timeouts and relays.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "simulation/cluster/page_engine.h"
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr SegmentId kSegmentCount = 8;
+constexpr Duration kCommitPeriod = 25ms;
+constexpr Duration kMaxStall = 10s;
+// Longer than `silence_timeout`.
+constexpr Duration kStallLead = 2s;
+
+class OutagePauseTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static ClusterConfiguration CreateConfiguration() {
+    ClusterConfiguration configuration = CreateSmallConfiguration();
+    configuration.node_counts.fill(4);
+    configuration.log_nodes_per_site = 3;
+    configuration.server_count = 0;
+    configuration.storage.redo_memory_bytes = size_t{4} << 20;
+    configuration.controller = {};
+    configuration.controller.initial_segment_count = kSegmentCount;
+    configuration.volume = {};
+    configuration.volume.min_relayed_node_count = 0;
+    configuration.volume.relay_groups_per_site = 2;
+    configuration.simulator.network = {};
+    return configuration;
+  }
+
+  // `script` runs with the writer in site a, and a replica in each other site.
+  void RunTest(const std::function<void()>& script) {
+    scenario_.GetSimulator().RunFiber([&](Environment&) {
+      engines_.emplace_back(scenario_, "engine-a", "a");
+      ASSERT_TRUE(WaitUntil([&] { return engines_.front().IsPromoted(); }, 20s));
+      scenario_.GetOperator().RequireRedundancy();
+      for (const std::string site : {"b", "c"}) engines_.emplace_back(scenario_, "engine-" + site, site);
+      for (PageEngine& engine : engines_) Spawn([&] { RunClient(engine); });
+      Sleep(1s + scenario_.GetSimulator().GetRandom().DrawDuration({}, 200ms));
+      max_pause_ = {};
+      refusal_ = absl::OkStatus();
+      script();
+    });
+  }
+
+  // Commits to every segment while `engine` is the writer. It never returns from a process that has ended.
+  [[noreturn]] void RunClient(PageEngine& engine) {
+    RedoTransaction transaction;
+    for (SegmentId segment = 0; segment < kSegmentCount; ++segment) PageEngine::AddPage({segment, 1}, "x", transaction);
+    for (;; Sleep(kCommitPeriod)) {
+      if (!engine.IsPromoted()) continue;
+      const absl::Status status = engine.Commit(transaction, 30s);
+      refusal_.Update(status);
+      if (status.ok()) max_pause_ = std::max(max_pause_, GetTime() - std::exchange(commit_time_, GetTime()));
+    }
+  }
+
+  void ExpectPauseBelow(Duration limit) {
+    EXPECT_EQ(refusal_, absl::OkStatus());
+    EXPECT_LT(std::max(max_pause_, GetTime() - commit_time_) / 1ms, limit / 1ms);
+  }
+
+  // Also from the engines, which SimulatedCluster does not know.
+  void SetSiteCutOff(const std::string& site, bool is_cut_off) {
+    Machines inside;
+    Machines outside;
+    for (Machine* machine : scenario_.GetMachines()) (machine->site == site ? inside : outside).push_back(machine);
+    for (PageEngine& engine : engines_)
+      (engine.GetMachine().site == site ? inside : outside).push_back(&engine.GetMachine());
+    scenario_.SetLinksBlocked(inside, outside, is_cut_off);
+    scenario_.SetLinksBlocked(outside, inside, is_cut_off);
+    SimulatedKeyValueStore& store = scenario_.GetSimulator().GetKeyValueStore();
+    for (Machine* machine : inside) is_cut_off ? store.BlockHost(*machine) : store.UnblockHost(*machine);
+  }
+
+  // The seed selects the node, so some seeds stall a relay.
+  Machine& SelectDataNode(const std::string& site) {
+    return scenario_.GetMachine(site + std::to_string(GetParam() % 4));
+  }
+
+  std::deque<PageEngine> engines_;
+  Scenario scenario_{GetParam(), CreateConfiguration()};
+  TimePoint commit_time_;
+  Duration max_pause_{};
+  // The first error of a commit.
+  absl::Status refusal_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OutagePauseTest, testing::Range<uint64_t>(0, 4));
+
+TEST_P(OutagePauseTest, ContinuousStallsPauseNoCommitFromBeforeAnOutageUntilAfterIt) {
+  RunTest([&] {
+    Machine* stalled_node = &SelectDataNode("b");
+    const auto move_stall = [&](Machine& node, Duration duration) {
+      std::exchange(stalled_node, &node)->Resume();
+      node.Pause();
+      Sleep(duration);
+    };
+    move_stall(*stalled_node, kStallLead);
+    SetSiteCutOff("c", true);
+    Sleep(kMaxStall - kStallLead);
+    move_stall(SelectDataNode("a"), kMaxStall);
+    move_stall(scenario_.GetMachine(fmt::format("log-a{}", GetParam() % 3)), kStallLead);
+    move_stall(SelectDataNode("b"), kStallLead);
+    SetSiteCutOff("c", false);
+    Sleep(2 * kStallLead);
+    ExpectPauseBelow(250ms);
+  });
+}
+
+TEST_P(OutagePauseTest, SiteThatFailsAndReturnsNodeByNodePausesNoCommit) {
+  RunTest([&] {
+    SelectDataNode("b").Pause();
+    Sleep(kStallLead);
+    Machines nodes = scenario_.ListNodesInSite("c");
+    for (Machine* node : nodes) {
+      node->Kill();
+      Sleep(50ms);
+    }
+    Sleep(1s);
+    // The log nodes come first.
+    std::ranges::reverse(nodes);
+    for (Machine* node : nodes) {
+      node->Restart();
+      Sleep(800ms);
+    }
+    ExpectPauseBelow(250ms);
+  });
+}
+
+TEST_P(OutagePauseTest, StallBesideTwoFailedCopiesRefusesWritesWhileTheirSiteIsUp) {
+  RunTest([&] {
+    Scenario::CutPower(scenario_.GetControllers());
+    scenario_.ListVoterNodes("b").front()->Pause();
+    Sleep(kStallLead);
+    std::ranges::for_each(scenario_.ListVoterNodes("c"), &Machine::Kill);
+    Sleep(800ms);
+    EXPECT_THAT(refusal_.message(), testing::HasSubstr("fewer than four reachable copies"));
+  });
+}
+
+TEST_P(OutagePauseTest, KilledWriterIsReplacedWithinHalfASecondDuringAStall) {
+  RunTest([&] {
+    SelectDataNode(GetParam() < 2 ? "b" : "c").Pause();
+    Sleep(kStallLead);
+    engines_.front().GetMachine().Kill();
+    Sleep(3s);
+    ExpectPauseBelow(500ms);
+  });
+}
+
+TEST_P(OutagePauseTest, WriterThatIsCutOffIsReplacedWithinTwoSecondsDuringAStall) {
+  RunTest([&] {
+    SelectDataNode(GetParam() < 2 ? "b" : "c").Pause();
+    Sleep(kStallLead);
+    SetSiteCutOff("a", true);
+    // Its client's errors do not count.
+    engines_.front().GetMachine().Pause();
+    Sleep(5s);
+    ExpectPauseBelow(2s);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
