@@ -59,6 +59,8 @@ class ManifestStore {
   // The same for pages from a peer. If the node cannot store one of them or `base` (EpochState::CanStore), it discards
   // the files from there on, keeps its page base, and returns false.
   bool CommitFetchedPages(SegmentCopy& copy, std::span<const PageFile> files, ChainPoint base = {});
+  // Durably adds `files` to `pinned`, or frees them if the copy has dropped that. Suspends.
+  void CommitPinnedPages(const SegmentCopy& copy, PinnedPages& pinned, std::span<const PageFile> files);
   // Durably adds the files, each of which extends its copy's deltas or replaces one. Discards those that the node
   // cannot store. Suspends.
   void CommitDeltas(std::span<const CopyDeltas> deltas);
@@ -82,6 +84,9 @@ class ManifestStore {
   // Saves the manifest, and then raises the page bases and the chains' bases of `copies` to what it records.
   void SaveBases(std::span<SegmentCopy* const> copies);
   void LoadCopy(const pb::CopyRecord& record);
+  // Skips the files that cannot be read.
+  void LoadPinnedPages(const pb::PinnedPagesRecord& record);
+  void DescribePinnedPages();
   [[nodiscard]] WalFileNumber GetFirstNeededFile() const;
   [[nodiscard]] WalPosition GetFirstNeededPosition() const;
   void ReleaseWalFiles();
