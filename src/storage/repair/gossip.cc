@@ -297,6 +297,7 @@ void Gossip::RunRounds(SegmentCopy& copy) {
 }
 
 bool Gossip::RunRound(SegmentCopy& copy) {
+  RecordProbe("storage.gossip_round");
   const QuorumRule rule = copy.rule;
   const uint32_t membership_epoch = copy.membership_epoch;
   const Epoch epoch = store_.GetEpochs().GetEpoch();

@@ -14,9 +14,31 @@ namespace {
 
 constexpr int kOverloadPollsPerPeriod = 50;
 constexpr Duration kArrivalReportPeriod = 100ms;
+constexpr Duration kInheritedChunkPollPeriod = 100ms;
 
 bool IgnoresFence(const CopyStore& store) {
   return IsBugInjected("skip_fence") || (IsBugInjected("log_not_fenced") && store.GetCopies().contains(kLogSegment));
+}
+
+// True if a recovery has kept the record at `lsn` in the log segment, so that the new writer distributes it.
+bool IsInherited(const pb::VolumeEpoch& volume_epoch, Lsn lsn) {
+  return UsesLogSegment(volume_epoch) && lsn > GetLogStartLsn(volume_epoch) && lsn.GetEpoch() < volume_epoch.epoch() &&
+         !IsBugInjected("gossip_for_inherited_chunks");
+}
+
+// Before VDL reaches such a record, every copy in the cluster would ask all of its peers for a chunk that none has.
+void RequestRecordsOnceDistributed(CopyStore& store, Gossip& gossip, std::vector<std::pair<CopyPointer, Lsn>> targets) {
+  const EpochState& epochs = store.GetEpochs();
+  for (const Epoch epoch = epochs.GetEpoch(); !targets.empty() && epochs.GetEpoch() == epoch;) {
+    std::erase_if(targets, [&](const auto& target) {
+      const auto& [copy, lsn] = target;
+      if (!copy->IsUsable() || copy->chain.GetTail() >= lsn) return true;
+      if (lsn > epochs.GetDurableLsn()) return false;
+      gossip.RequestRecords(copy, lsn);
+      return true;
+    });
+    Sleep(kInheritedChunkPollPeriod);
+  }
 }
 
 }  // namespace
@@ -110,6 +132,7 @@ absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
 absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
   pb::VerificationTargets targets;
   HEXAD_RETURN_IF_ERROR(ParseMessage(payload, targets));
+  std::vector<std::pair<CopyPointer, Lsn>> inherited_targets;
   for (const pb::VerificationTargets::Target& target : targets.targets()) {
     const CopyPointer copy = store_.FindCopy(target.segment(), target.copy_id());
     if (copy == nullptr || !copy->IsUsable()) continue;
@@ -117,7 +140,16 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
     // A writer with an older membership may yet commit a record that step 4 of a change has counted this copy for.
     if (copy->membership_epoch <= target.membership_epoch()) copy->state.AddTarget(pgcl);
     // A copy that has missed only the tail of an idle segment has no hole to notice.
-    gossip_.RequestRecords(copy, pgcl);
+    if (copy->segment != kLogSegment && IsInherited(store_.GetEpochs().GetVolumeEpoch(), pgcl)) {
+      inherited_targets.emplace_back(copy, pgcl);
+    } else {
+      gossip_.RequestRecords(copy, pgcl);
+    }
+  }
+  if (!inherited_targets.empty()) {
+    Spawn([&store = store_, &gossip = gossip_, targets = std::move(inherited_targets)] {
+      RequestRecordsOnceDistributed(store, gossip, targets);
+    });
   }
   store_.AdvanceScls(store_.GetWal().GetDurablePosition());
   return absl::OkStatus();

@@ -64,6 +64,23 @@ bool FencedCopies::HasFencedEveryCopy() {
   return std::ranges::all_of(routes_, is_fenced) && (log_route_ == nullptr || is_fenced(log_route_));
 }
 
+std::set<const Node*> FencedCopies::ListFencedDataNodes() {
+  fences_.CollectReplies([](const pb::FenceReply&) { return true; }, GetTime());
+  std::map<const Node*, bool> is_fenced_by_node;
+  for (const RoutePointer& route : routes_) {
+    for (size_t index = 0; index < route->nodes.size(); ++index) {
+      const pb::CopyStatus* status = fences_.FindStatus(route->rule.GetMembers()[index]);
+      is_fenced_by_node.try_emplace(route->nodes[index], true).first->second &=
+          status != nullptr && HasKnownScl(status->state());
+    }
+  }
+  std::set<const Node*> nodes;
+  for (const auto& [node, is_fenced] : is_fenced_by_node) {
+    if (is_fenced) nodes.insert(node);
+  }
+  return nodes;
+}
+
 bool FencedCopies::ReachesLogQuorums() const {
   if (log_route_ == nullptr) return false;
   const Route& route = *log_route_;

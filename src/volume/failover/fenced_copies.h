@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -55,6 +56,8 @@ class FencedCopies {
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums, which
   // the observer does not see.
   bool HasFencedEveryCopy();
+  // Those whose copies have all reported an SCL, also in replies that the observer has not seen. It does not wait.
+  std::set<const Node*> ListFencedDataNodes();
   // True if the nodes of both a write quorum and a read quorum of the log segment answer, also before they have created
   // their copies. Suspends.
   [[nodiscard]] bool ReachesLogQuorums() const;

@@ -299,6 +299,7 @@ class RecoveryAttempt {
       RecordProbe("recovery.log_flag_set");
       log.start_segment_lsns = log.segment_lsns;
     }
+    log.fenced_nodes = copies_.ListFencedDataNodes();
     log.log_end_lsn = kept.log_end_lsn.value_or(start_lsn);
     pb::Cut& cut = *log.volume_epoch.mutable_cuts()->rbegin();
     cut.set_uses_log_segment(true);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct RecoveredLog {
   Lsn log_end_lsn;
   // The log batches between those two LSNs, concatenated. The data segments may lack their records.
   std::string log_batches;
+  // The data nodes that have answered the fence, with all of their copies.
+  std::set<const Node*> fenced_nodes;
 };
 
 // `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the

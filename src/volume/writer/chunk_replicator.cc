@@ -13,7 +13,9 @@ AppendStream& ChunkReplicator::AddStream(const Node& node, EventLoop& loop, Rela
   Semaphore& attempts =
       connection_attempts_by_site_.try_emplace(node.site, options.max_connection_attempts_per_site).first->second;
   // A node that joins later is presumed reachable, so that segments placed on it do not refuse writes for a moment.
-  const TimePoint silent_since = routes_.empty() ? context_.inherited_silence.GetSilenceStart(node.site) : kNoDeadline;
+  const bool is_presumed_reachable = !routes_.empty() || context_.fenced_nodes.contains(&node);
+  const TimePoint silent_since =
+      is_presumed_reachable ? kNoDeadline : context_.inherited_silence.GetSilenceStart(node.site);
   if (node.index >= streams_.size()) streams_.resize(node.index + 1);
   streams_[node.index] = std::make_unique<AppendStream>(context_.state.environment.GetNetwork(), loop, node,
                                                         context_.volume_epoch, options, silent_since, attempts,

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "protocol/server.pb.h"
@@ -33,6 +34,8 @@ class ChunkReplicator : protected AppendStream::Owner {
     pb::VolumeEpoch volume_epoch;
     // A node's silence continues from here until the node answers.
     SiteSilence inherited_silence;
+    // These have answered the recovery, so commits need not wait until their streams are connected.
+    std::set<const Node*> fenced_nodes;
     // As in AppendStream::Owner.
     std::function<AppendFrame(TimePoint restart_time)> get_frame_header;
     std::function<void()> handle_health_change;

@@ -17,6 +17,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
       context_{.state = state,
                .volume_epoch = log.volume_epoch,
                .inherited_silence = std::move(inherited_silence),
+               .fenced_nodes = log.fenced_nodes,
                .get_frame_header = [this](TimePoint restart_time) { return GetFrameHeader(restart_time); },
                .handle_health_change = [this] { health_changed_.Notify(); },
                .handle_fence = callbacks_.handle_fence},

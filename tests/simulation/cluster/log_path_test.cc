@@ -216,6 +216,8 @@ TEST_P(LogPathTest, ReplicaBelowTheEndOfTheKeptLogDropsItsCache) {
         WaitUntil([&] { return scenario_->ReadVolume().volume->volume_epoch().cuts_size() > cut_count; }, 10s, 10us));
     SetDistributionBlocked(*writer_, true);
     EXPECT_TRUE(WaitUntil([&] { return replica.GetGapCount() > gap_count; }, 5s));
+    // The replica's connection attempts from the time of its isolation expire.
+    Sleep(configuration_.volume.silence_timeout);
     ExpectCurrentCounter(replica);
   });
 }

@@ -153,6 +153,42 @@ TEST_P(OutagePauseTest, KilledWriterIsReplacedWithinHalfASecondDuringAStall) {
   });
 }
 
+// At 600 nodes, those connections' handshakes would occupy every node for seconds.
+TEST_P(OutagePauseTest, NodesDoNotAskEachOtherForTheChunksThatASuccessorDistributes) {
+  RunTest([&] {
+    Machines data_nodes = scenario_.GetNodes();
+    std::erase_if(data_nodes, [](const Machine* node) { return Scenario::IsLogNode(*node); });
+    // No copy gets the last commits.
+    scenario_.SetLinksBlocked(scenario_.GetLogNodes(), data_nodes, true);
+    scenario_.SetLinksBlocked({&engines_.front().GetMachine()}, data_nodes, true);
+    Sleep(3 * kCommitPeriod);
+    engines_.front().GetMachine().Kill();
+    // It resets the killed writer's connections, and discards what they hold.
+    scenario_.GetSimulator().GetNetwork().ResetConnections(engines_.front().GetMachine());
+    scenario_.GetSimulator().GetNetwork().UnblockAllLinks();
+    const uint64_t round_count = scenario_.GetSimulator().GetProbeCount("storage.gossip_round");
+    Sleep(4s);
+    EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("recovery.kept_log_tail"), 1);
+    EXPECT_LT(scenario_.GetSimulator().GetProbeCount("storage.gossip_round") - round_count, kSegmentCount) << "gossip rounds";
+  });
+}
+
+TEST_P(OutagePauseTest, SuccessorCommitsBeforeItsDataStreamsAreConnected) {
+  RunTest([&] {
+    const Epoch opened_epoch = scenario_.ReadVolume().volume->volume_epoch().epoch() + 2;
+    engines_.front().GetMachine().Kill();
+    ASSERT_TRUE(
+        WaitUntil([&] { return scenario_.ReadVolume().volume->volume_epoch().epoch() == opened_epoch; }, 1s, 100us));
+    for (Machine* node : scenario_.GetNodes()) {
+      if (!Scenario::IsLogNode(*node)) node->Pause();
+    }
+    Sleep(1s);
+    ExpectPauseBelow(500ms);
+    Sleep(1s);
+    EXPECT_THAT(refusal_.message(), testing::HasSubstr("fewer than four reachable copies"));
+  });
+}
+
 TEST_P(OutagePauseTest, WriterThatIsCutOffIsReplacedWithinTwoSecondsDuringAStall) {
   RunTest([&] {
     SelectDataNode(GetParam() < 2 ? "b" : "c").Pause();
