@@ -72,6 +72,23 @@ TEST_P(LogQuorumTest, FiveCopiesThatMissAWriteQuorumAreNoReadQuorum) {
   });
 }
 
+TEST_P(LogQuorumTest, RecoveryWaitsIfTheReadQuorumEndsAfterTheClaim) {
+  RunTest([&] {
+    const Machines holders = scenario_.GetMachines({"log-a0", "log-a1", "log-b0", "log-b1"});
+    CommitOnlyOn(holders, ListLogNodesExcept(holders));
+    const Epoch claim_epoch = ReadVolumeEpoch().epoch() + 1;
+    writer_->GetMachine().Restart();
+    ASSERT_TRUE(WaitUntil([&] { return ReadVolumeEpoch().epoch() == claim_epoch; }, 10s, 10us));
+    std::ranges::for_each(holders, &Machine::Pause);
+    Sleep(1s);
+    EXPECT_EQ(ReadVolumeEpoch().epoch(), claim_epoch) << "opened without a read quorum";
+    EXPECT_EQ(GetProbeCount("recovery.incomplete_log"), 0) << "read the log without a read quorum";
+    std::ranges::for_each(holders, &Machine::Resume);
+    ASSERT_TRUE(WaitForPromotion());
+    ExpectMarker('b');
+  });
+}
+
 TEST_P(LogQuorumTest, SevenCopiesOfWhichTwoRebootedAreNoTrustedReadQuorum) {
   RunTest([&] {
     const Machines holders = scenario_.GetMachines({"log-a0", "log-a1", "log-b0", "log-b1"});

@@ -169,7 +169,8 @@ TEST_P(OutagePauseTest, NodesDoNotAskEachOtherForTheChunksThatASuccessorDistribu
     const uint64_t round_count = scenario_.GetSimulator().GetProbeCount("storage.gossip_round");
     Sleep(4s);
     EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("recovery.kept_log_tail"), 1);
-    EXPECT_LT(scenario_.GetSimulator().GetProbeCount("storage.gossip_round") - round_count, kSegmentCount) << "gossip rounds";
+    EXPECT_LT(scenario_.GetSimulator().GetProbeCount("storage.gossip_round") - round_count, kSegmentCount)
+        << "gossip rounds";
   });
 }
 

@@ -207,7 +207,8 @@ TEST_F(LogSegmentTest, StallsInAnOutageStartNoRepairBeforeTheTimeout) {
   }
   EXPECT_EQ(cluster_.GetUpdateCount(), 12);
   cluster_.GetNode("b4").machine->Pause();
-  EXPECT_TRUE(cluster_.RunUntil([&] { return HasDataLearner(); }, 15s)) << "the repair must start while VDL may still lag";
+  EXPECT_TRUE(cluster_.RunUntil([&] { return HasDataLearner(); }, 15s))
+      << "the repair must start while VDL may still lag";
 }
 
 }  // namespace
