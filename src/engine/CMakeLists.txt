@@ -22,6 +22,8 @@ hexad_add_library(engine
     cache/atomic_write.cc
     cache/buffer_pool.cc
     cache/buffer_pool_cells.cc
+    cache/buffer_pool_compact.cc
+    cache/compact_frames.cc
     cache/frame_pool.cc
     cache/interruptible_wait.cc
     cache/load_throttle.cc

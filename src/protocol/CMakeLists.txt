@@ -3,6 +3,7 @@ hexad_add_library(protocol
     append_frame.cc
     checksum.cc
     chunk.cc
+    compact_cell.cc
     cuts.cc
     distribution_batch.cc
     log_batch.cc

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "protocol/operation_reader.h"
 #include "protocol/slotted_page.h"
 #include "runtime/check.h"
 
@@ -37,43 +38,6 @@ void AppendString(std::string& operations, std::string_view bytes) {
   operations.append(buffer.data(), EncodeNumber(buffer.data(), bytes.size()) - buffer.data());
   operations.append(bytes);
 }
-
-// Past the end of its input, it yields zeros and empty strings, and IsValid becomes false.
-class OperationReader {
- public:
-  explicit OperationReader(std::string_view input) : position_(input.data()), end_(input.data() + input.size()) {}
-
-  [[nodiscard]] bool IsAtEnd() const { return position_ == end_; }
-  [[nodiscard]] bool IsValid() const { return is_valid_; }
-
-  uint8_t ReadByte() {
-    if (IsAtEnd()) [[unlikely]] {
-      is_valid_ = false;
-      return 0;
-    }
-    return static_cast<uint8_t>(*position_++);
-  }
-
-  size_t ReadNumber() {
-    const size_t first = ReadByte();
-    return first < 0x80 ? first : (first & 0x7f) | size_t{ReadByte()} << 7;
-  }
-
-  std::string_view ReadString() {
-    const size_t size = ReadNumber();
-    if (size > static_cast<size_t>(end_ - position_)) [[unlikely]] {
-      is_valid_ = false;
-      return {};
-    }
-    position_ += size;
-    return {position_ - size, size};
-  }
-
- private:
-  const char* position_;
-  const char* end_;
-  bool is_valid_ = true;
-};
 
 // In the functions below, `undo` is null, or else receives the operation's inverse at its end.
 

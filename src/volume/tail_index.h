@@ -29,6 +29,7 @@ class PageTail {
   [[nodiscard]] bool InitializesPage() const;
   // Applies the records above the page's LSN. DataLoss if one does not apply.
   absl::Status ApplyRecords(Page& page) const;
+  [[nodiscard]] std::span<const RedoRecord> GetRecords() const { return records_; }
 
  private:
   std::string operations_;

@@ -123,7 +123,7 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     }
     const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
     if (!reservation && search.outcome == NodeSearch::Outcome::kMissing) {
-      pool_.ReserveLoads(std::min(writes.size() - index, pool_.GetReadAheadCount()), context, reservation,
+      pool_.ReserveLoads({std::min(writes.size() - index, pool_.GetReadAheadCount())}, context, reservation,
                          LoadThrottle::Priority::kCommit);
     }
     if (reservation) {

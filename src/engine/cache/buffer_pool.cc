@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "engine/cache/frame_observer.h"
 #include "engine/cache/interruptible_wait.h"
 #include "engine/error.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr size_t kUndoShareDivisor = 16;
 constexpr size_t kMinFrameCount = 32;
 constexpr size_t kMaxPrefetchCount = 65536;
+constexpr size_t kCompactPrefetchDivisor = 8;
 // The admission policy remembers one miss for this many frames.
 constexpr size_t kFramesPerRememberedMiss = 4;
 // Waits for a latch or a frame poll with these periods.
@@ -72,6 +74,7 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
       max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 2)),
+      min_compact_prefetch_count_(max_prefetch_count_ / kCompactPrefetchDivisor),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor),
       miss_filter_(frames_.GetFrameCount() / kFramesPerRememberedMiss),
       prefetch_count_(std::clamp<int64_t>(static_cast<int64_t>(max_prefetch_count_) / 512, 1, 32)) {}
@@ -127,18 +130,28 @@ absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, const CallCo
 }
 
 void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context) {
+  // After an error, and once `waiter` is gone, so that no later cell is kept for it.
+  absl::Cleanup discard_cells = [&] {
+    for (const PageId page_id : page_ids) frames_.GetCompactFrames().DiscardCell(page_id, context.loop);
+  };
   const auto waiter = std::make_shared<LoadWaiter>();
+  bool has_compact_frame = false;
   for (const PageId page_id : page_ids) {
     UpdateLoad(page_id, [&](PageLoad& load) {
+      has_compact_frame = has_compact_frame || CompactFrames::IsCompact(*FindFrame(page_id));
+      if (load.cell) return;
       ++waiter->pending_count;
       load.waiters.push_back(waiter);
     });
   }
-  if (--waiter->pending_count == 0) return;
-  const TimePoint start_time = GetTime();
-  if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
-  if (waiter->has_timed_out) ThrowReadTimeout();
-  states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
+  if (--waiter->pending_count > 0) {
+    const TimePoint start_time = GetTime();
+    if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
+    if (waiter->has_timed_out) ThrowReadTimeout();
+    states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
+  }
+  if (has_compact_frame) ExpandCells(page_ids, context);
+  std::move(discard_cells).Cancel();
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
@@ -148,6 +161,8 @@ void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
 }
 
 void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access) {
+  if (query && !ShouldReadCell(page_id)) query = std::nullopt;
+  if (query && TryStartCompactLoad(page_id, *query, loop)) return;
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
   Frame* const frame = frames_.TryAllocateFrame(loop);
   if (frame != nullptr && BeginLoad(*frame, page_id, loop, access)) StartBatchedLoad(*frame, query, loop);
@@ -155,7 +170,6 @@ void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, L
 
 void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop) {
   const PageId page_id = frame.GetPageId();
-  if (query && !ShouldReadCell(page_id)) query = std::nullopt;
   if (query) states_[loop].cell_read_count.Add(1);
   prefetch_count_.Add(loop, 1);
   // If the read fails, whoever needs the page repeats it and reports its error.
@@ -165,10 +179,11 @@ void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, 
   });
 }
 
-void BufferPool::ReserveLoads(size_t page_count, const CallContext& context,
+void BufferPool::ReserveLoads(LoadCount count, const CallContext& context,
                               std::optional<LoadThrottle::Reservation>& result, LoadThrottle::Priority priority) {
   const TimePoint start_time = GetTime();
-  result.emplace(throttle_, page_count, priority, context.deadline);
+  if (!snapshots_.IsWriter()) count = {count.page_count + count.cell_count};
+  result.emplace(throttle_, count, priority, context.deadline);
   states_[context.loop].admission_wait_us.Add((GetTime() - start_time) / 1us);
 }
 
@@ -327,10 +342,9 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
   const PageId page_id = frame.GetPageId();
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   const std::unique_ptr<PageLoad> load(frame.load.exchange(nullptr));
-  load->has_timed_out = has_timed_out;
   frame.is_partial = is_valid && IsPartialPage(*frame.page);
   if (frame.is_partial) RecordProbe("engine.partial_frame");
-  frame.is_loading = false;
+  frame.is_loading = CompactFrames::IsCompact(frame);
   for (const auto& [record, operations] : load->pending_records) {
     load->is_stale |= frame.is_partial && record.lsn > frame.page->lsn;
   }
@@ -352,7 +366,7 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
     frame.UnlatchExclusive();
   }
   lock.unlock();
-  load->NotifyWaiters();
+  NotifyWaiters(load->waiters, has_timed_out);
   return !load->is_stale;
 }
 
@@ -405,10 +419,7 @@ absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page
     if (now >= context.deadline || context.IsInterrupted()) {
       const Duration attempt_duration = is_interrupted ? Duration::zero() : std::min(now, deadline) - start_time;
       bool has_waiter = false;
-      UpdateLoad(page_id, [&](const PageLoad& load) {
-        // A waiter that was cancelled no longer shares its entry.
-        has_waiter = std::ranges::any_of(load.waiters, [](const auto& waiter) { return waiter.use_count() > 1; });
-      });
+      UpdateLoad(page_id, [&](const PageLoad& load) { has_waiter = load.HasWaiter(); });
       if (has_waiter) {
         cancelled_reads_.AddRead(page_id, inherited_duration + timeout_count * attempt_timeout + attempt_duration);
       }

@@ -56,6 +56,11 @@ class BufferPool {
   size_t GetSpareFrameCount() { return throttle_.GetSpareFrameCount(); }
 
   Frame* FindFrame(PageId page_id) { return frames_.GetTable().FindFrame(page_id); }
+  // Unlike FindFrame, it does not miss a page that is moving to or from a compact frame.
+  Frame* FindFrameExactly(PageId page_id) {
+    const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+    return FindFrame(page_id);
+  }
 
   SharedLatch TryLatchShared(Frame& frame, PageId page_id, LoopIndex loop, Access access = Access::kNormal) {
     SharedLatch latch(frame, page_id, frames_.GetReaderSlots().GetSlot(loop));
@@ -93,7 +98,7 @@ class BufferPool {
   void DiscardReplicaCell(PageId page_id);
   // Hold `result` while loading a transaction's pages. Suspends, so that under overload transactions load all their
   // pages at once, in turn. Loading them one by one takes so long that the first are evicted.
-  void ReserveLoads(size_t page_count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result,
+  void ReserveLoads(LoadCount count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result,
                     LoadThrottle::Priority priority = LoadThrottle::Priority::kNormal);
 
   // Sets `result` to the page in `latch` as of `snapshot`, if the undo log reaches that far. Releases `latch`.
@@ -120,6 +125,8 @@ class BufferPool {
     std::string undo_operations;
     // Of the commit that is being applied.
     std::vector<Frame*> committed_partial_frames;
+    // Receives the reads of all compact frames, each just before its callback.
+    std::unique_ptr<Page> result_page;
     LoopCounter load_count;
     LoopCounter cell_read_count;
     LoopCounter upgrade_count;
@@ -134,6 +141,13 @@ class BufferPool {
   bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access);
   void StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access);
   void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
+  // Returns false if the cell should be read into an ordinary frame.
+  bool TryStartCompactLoad(PageId page_id, const CellQuery& query, LoopIndex loop);
+  void FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop);
+  // Moves the cells that compact frames have for these pages into ordinary frames.
+  void ExpandCells(std::span<const PageId> page_ids, const CallContext& context);
+  // The same for one page and the unused `frame`, which is freed if there is no such cell.
+  void ExpandCell(PageId page_id, Frame& frame, LoopIndex loop);
   // Returns false if a replica's load has become stale. Never suspends.
   bool FinishLoad(Frame& frame, bool is_valid, bool has_timed_out = false);
   // Reads the page at the load position, and again if that has advanced and the first version has been collected.
@@ -165,6 +179,8 @@ class BufferPool {
   FramePool frames_;
   const size_t read_ahead_count_;
   const size_t max_prefetch_count_;
+  // With this many loads into ordinary frames in progress, cells are read into compact ones.
+  const size_t min_compact_prefetch_count_;
   UndoLog undo_log_;
   MissFilter miss_filter_;
   CancelledReads cancelled_reads_;

@@ -38,7 +38,7 @@ SharedLatch BufferPool::LatchLeafShared(PageId page_id, std::string_view key, co
 void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context) {
   if (FindFrame(page_id) == nullptr) {
     if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop, Access::kNormal)) {
-      StartBatchedLoad(frame, query, context.loop);
+      StartBatchedLoad(frame, ShouldReadCell(page_id) ? std::optional(query) : std::nullopt, context.loop);
     }
   }
   Frame* frame = FindFrame(page_id);
@@ -167,8 +167,7 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context
   const std::unique_ptr<PageLoad> load(frame->load.exchange(nullptr));
   lock.unlock();
   --frame->pin_count;
-  load->has_timed_out = absl::IsDeadlineExceeded(status);
-  load->NotifyWaiters();
+  NotifyWaiters(load->waiters, absl::IsDeadlineExceeded(status));
   return status;
 }
 

@@ -17,15 +17,24 @@ constexpr size_t kMinPrefaultedFrameCount = 2048;
 constexpr size_t kMaxPrefaultedFrameCount = 32768;
 constexpr size_t kFramesPerPrefault = 256;
 
+// Partial frames that await durability are compacted once they are over this fraction of the frames.
+constexpr size_t kUndurableShareDivisor = 16;
+constexpr size_t kMaxCompactFrameCount = size_t{1} << 19;
+
+size_t CountCompactFrames(size_t frame_count) {
+  return std::min(frame_count * CompactFrames::kCountPerFrame, kMaxCompactFrameCount);
+}
+
 }  // namespace
 
 FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManager& snapshots, LoopRegistry& loops)
     : frame_count_(frame_count),
       batch_frame_count_(std::clamp<size_t>(frame_count / 1024, 1, 32)),
       snapshots_(snapshots),
-      frames_(frame_count),
+      frames_(frame_count + CountCompactFrames(frame_count)),
       pages_(frame_count),
-      table_(frames_, pages_, frame_count),
+      table_(frames_, pages_, frame_count, frame_count + CountCompactFrames(frame_count)),
+      compact_frames_(frames_, frame_count, CountCompactFrames(frame_count), table_, snapshots),
       reader_slots_(loops),
       prefault_loop_(frame_count >= kMinPrefaultedFrameCount ? &environment.CreateEventLoop("engine-prefault")
                                                              : nullptr) {}
@@ -33,7 +42,7 @@ FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManag
 Frame* FramePool::TryAllocateFrame(LoopIndex loop) {
   std::vector<Frame*>& frames = loop_frames_[loop];
   if (frames.empty()) TakeFreeFrames(frames);
-  if (frames.empty()) ReclaimPartialFrames(frames);
+  if (frames.empty()) ReclaimPartialFrames(frames, loop);
   if (!frames.empty()) {
     Frame* const frame = frames.back();
     frames.pop_back();
@@ -56,7 +65,10 @@ Frame* FramePool::TryAllocateFrame(LoopIndex loop) {
 }
 
 void FramePool::FreeFrame(Frame& frame) {
-  if (frame.GetPageId() != kReservedPage) RemovePage(frame);
+  const bool has_page = frame.GetPageId() != kReservedPage;
+  if (has_page) table_.RemoveFrame(frame);
+  if (CompactFrames::IsCompact(frame)) return compact_frames_.FreeFrame(frame);
+  if (has_page) ResetFrame(frame);
   const std::scoped_lock lock(lock_);
   free_frames_.push_back(&frame);
   if (free_frames_.size() > frame_count_ / 2) is_full_ = false;
@@ -94,15 +106,15 @@ void FramePool::ForgetDurableCommits(Lsn durable_lsn) {
   }
 }
 
-void FramePool::ReclaimPartialFrames(std::vector<Frame*>& frames) {
+void FramePool::ReclaimPartialFrames(std::vector<Frame*>& frames, LoopIndex loop) {
   if (!IsFull()) is_full_ = true;
   const Lsn durable_lsn = snapshots_.GetLoadLsn();
   while (frames.empty()) {
     std::unique_lock lock(lock_);
     ForgetDurableCommits(durable_lsn);
     std::deque<Frame*>& queue = committed_partial_frames_;
-    const auto end = std::next(
-        queue.begin(), static_cast<ptrdiff_t>(std::min(batch_frame_count_, queue.size() - undurable_frame_count_)));
+    const size_t kept_count = std::min({queue.size(), undurable_frame_count_, frame_count_ / kUndurableShareDivisor});
+    const auto end = queue.begin() + static_cast<ptrdiff_t>(std::min(batch_frame_count_, queue.size() - kept_count));
     if (end == queue.begin()) return;
     frames.assign(queue.begin(), end);
     queue.erase(queue.begin(), end);
@@ -110,8 +122,9 @@ void FramePool::ReclaimPartialFrames(std::vector<Frame*>& frames) {
 
     for (const Frame* const frame : frames) PrefetchFrame(frame);
     for (const Frame* const frame : frames) table_.PrefetchBucketToWrite(frame->GetPageId());
-    std::erase_if(frames, [this](Frame* frame) {
-      return !frame->is_partial || frame->usage.load(std::memory_order_relaxed) > 0 || !TryEvictPage(*frame);
+    std::erase_if(frames, [&](Frame* frame) {
+      return !frame->is_partial || frame->usage.load(std::memory_order_relaxed) > 0 ||
+             !(TryEvictPage(*frame) || TryCompactPage(*frame, loop));
     });
   }
 }
@@ -177,12 +190,23 @@ bool FramePool::TryEvictPage(Frame& frame) {
     frame.UnlatchExclusive();
     return false;
   }
-  RemovePage(frame);
+  table_.RemoveFrame(frame);
+  ResetFrame(frame);
   return true;
 }
 
-void FramePool::RemovePage(Frame& frame) {
-  table_.RemoveFrame(frame);
+bool FramePool::TryCompactPage(Frame& frame, LoopIndex loop) {
+  if (!frame.TryLatchExclusive(reader_slots_)) return false;
+  if (frame.pin_count != 0 || !frame.is_partial || frame.commit_lsn.load() == Lsn() ||
+      !compact_frames_.TryCompactFrame(frame, loop)) {
+    frame.UnlatchExclusive();
+    return false;
+  }
+  ResetFrame(frame);
+  return true;
+}
+
+void FramePool::ResetFrame(Frame& frame) {
   ++frame.structure_version;
   frame.commit_lsn = Lsn();
   frame.undo_chain = nullptr;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/cache/compact_frames.h"
 #include "engine/cache/page_table.h"
 #include "engine/cache/snapshot_manager.h"
 #include "runtime/environment.h"
@@ -33,6 +34,7 @@ class FramePool {
     PrefetchLineToWrite(&GetPage(*frame));
   }
   PageTable& GetTable() { return table_; }
+  CompactFrames& GetCompactFrames() { return compact_frames_; }
   ReaderSlots& GetReaderSlots() { return reader_slots_; }
 
   // Returns a frame that holds no page, or null if every page is pinned, latched or not yet durable.
@@ -58,7 +60,7 @@ class FramePool {
 
   // Both add up to `batch_frame_count_` frames that hold no page to the empty `frames`.
   void TakeFreeFrames(std::vector<Frame*>& frames);
-  void ReclaimPartialFrames(std::vector<Frame*>& frames);
+  void ReclaimPartialFrames(std::vector<Frame*>& frames, LoopIndex loop);
   void SetInnerNode(Frame& frame, bool is_inner_node);
   // These three need `lock_`.
   void ForgetDurableCommits(Lsn durable_lsn);
@@ -67,7 +69,9 @@ class FramePool {
   void PrefaultFrames();
   Frame* PopScannedFrame();
   bool TryEvictPage(Frame& frame);
-  void RemovePage(Frame& frame);
+  bool TryCompactPage(Frame& frame, LoopIndex loop);
+  // For a frame that has left the table.
+  void ResetFrame(Frame& frame);
 
   const size_t frame_count_;
   // A loop takes this many frames at once, and keeps the rest for its next allocations.
@@ -76,6 +80,7 @@ class FramePool {
   MappedArray<Frame> frames_;
   MappedArray<Page> pages_;
   PageTable table_;
+  CompactFrames compact_frames_;
   ReaderSlots reader_slots_;
   // Null for a small cache.
   EventLoop* const prefault_loop_;
@@ -89,7 +94,7 @@ class FramePool {
   bool is_prefaulting_ = false;
   std::vector<Frame*> free_frames_;
   std::deque<Frame*> scanned_frames_;
-  // The last `undurable_frame_count_` are those of `undurable_commits_`.
+  // The last `undurable_frame_count_`, or all if they are fewer, are those of `undurable_commits_`.
   std::deque<Frame*> committed_partial_frames_;
   std::deque<UndurableCommit> undurable_commits_;
   size_t undurable_frame_count_ = 0;

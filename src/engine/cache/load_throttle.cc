@@ -12,38 +12,39 @@ namespace {
 // Loads from a stalled segment must not hold up those from the others for long. This counts from the last admission, as
 // a long queue that is moving would otherwise be admitted at once, and thrash.
 constexpr Duration kProgressTimeout = 500ms;
+constexpr size_t kUnitsPerFrame = CompactFrames::kCountPerFrame;
 
 }  // namespace
 
 LoadThrottle::LoadThrottle(FramePool& frames, size_t max_load_count)
-    : frames_(frames), max_reserved_count_(max_load_count * 7 / 8) {}
+    : frames_(frames), max_reserved_count_(max_load_count * 7 / 8 * kUnitsPerFrame) {}
 
-size_t LoadThrottle::CountSpareFrames(size_t undurable_count) const {
+size_t LoadThrottle::CountSpareUnits(size_t undurable_count) const {
   const size_t frame_count = frames_.GetFrameCount();
-  const size_t max_count = std::max(frame_count / 4, (frame_count - frames_.GetInnerNodeCount()) * 7 / 8);
+  const size_t max_count =
+      kUnitsPerFrame * std::max(frame_count / 4, (frame_count - frames_.GetInnerNodeCount()) * 7 / 8);
   const size_t limit = std::min(max_reserved_count_, max_count - std::min(max_count, undurable_count));
   return limit - std::min(limit, reserved_count_);
 }
 
 // Only the end of a reservation admits waiters, so there must always be one.
 bool LoadThrottle::HasCapacity(size_t undurable_count) const {
-  return reserved_count_ == 0 || CountSpareFrames(undurable_count) > 0;
+  return reserved_count_ == 0 || CountSpareUnits(undurable_count) > 0;
 }
 
 size_t LoadThrottle::GetSpareFrameCount() {
   const size_t undurable_count = frames_.CountUndurablePartialFrames();
   const std::unique_lock lock = LockWithSpinning(mutex_);
-  return waiters_.empty() ? CountSpareFrames(undurable_count) : 0;
+  return waiters_.empty() ? CountSpareUnits(undurable_count) / kUnitsPerFrame : 0;
 }
 
 void LoadThrottle::Admit(Reservation& reservation) {
-  reserved_count_ += reservation.frame_count_;
+  reserved_count_ += reservation.unit_count_;
   reservation.is_admitted_ = true;
 }
 
-LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, size_t frame_count, Priority priority,
-                                       TimePoint deadline)
-    : throttle_(throttle), frame_count_(frame_count), priority_(priority) {
+LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, Priority priority, TimePoint deadline)
+    : throttle_(throttle), unit_count_(count.page_count * kUnitsPerFrame + count.cell_count), priority_(priority) {
   const size_t undurable_count = throttle.frames_.CountUndurablePartialFrames();
   const TimePoint now = GetTime();
   std::unique_lock lock = LockWithSpinning(throttle.mutex_);
@@ -72,7 +73,7 @@ LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, size_t frame_coun
 LoadThrottle::Reservation::~Reservation() {
   const size_t undurable_count = throttle_.frames_.CountUndurablePartialFrames();
   const std::unique_lock lock = LockWithSpinning(throttle_.mutex_);
-  throttle_.reserved_count_ -= frame_count_;
+  throttle_.reserved_count_ -= unit_count_;
   for (auto& waiters = throttle_.waiters_; !waiters.empty() && throttle_.HasCapacity(undurable_count);) {
     throttle_.last_admission_time_ = GetTime();
     throttle_.Admit(*waiters.front());

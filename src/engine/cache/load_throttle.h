@@ -8,6 +8,12 @@
 
 namespace hexad::engine {
 
+struct LoadCount {
+  size_t page_count = 0;
+  // Reads of one cell, which compact frames can hold.
+  size_t cell_count = 0;
+};
+
 // Admits transactions that are about to load pages, in order of arrival, while the frames that they reserve and the
 // partial frames that await durability fit beside the inner nodes. Beyond that, the only frames left to evict would
 // be inner nodes and those that have just been loaded, and each eviction would cause another load. Thread-safe.
@@ -22,7 +28,7 @@ class LoadThrottle {
   class Reservation {
    public:
     // Suspends until the frames are available, the earlier reservations stop making progress, or `deadline`.
-    Reservation(LoadThrottle& throttle, size_t frame_count, Priority priority, TimePoint deadline);
+    Reservation(LoadThrottle& throttle, LoadCount count, Priority priority, TimePoint deadline);
     ~Reservation();
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
@@ -31,7 +37,7 @@ class LoadThrottle {
     friend class LoadThrottle;
 
     LoadThrottle& throttle_;
-    const size_t frame_count_;
+    const size_t unit_count_;
     const Priority priority_;
     bool is_admitted_ = false;
     ConditionVariable admitted_;
@@ -44,12 +50,13 @@ class LoadThrottle {
   size_t GetSpareFrameCount();
 
  private:
-  // These need `mutex_`.
-  [[nodiscard]] size_t CountSpareFrames(size_t undurable_count) const;
+  // These need `mutex_`. A unit is the share of a frame that a compact one counts as.
+  [[nodiscard]] size_t CountSpareUnits(size_t undurable_count) const;
   [[nodiscard]] bool HasCapacity(size_t undurable_count) const;
   void Admit(Reservation& reservation);
 
   FramePool& frames_;
+  // This and `reserved_count_` are in units.
   const size_t max_reserved_count_;
   std::mutex mutex_;
   size_t reserved_count_ = 0;

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "engine/cache/per_loop.h"
+#include "protocol/compact_cell.h"
 #include "protocol/redo_record.h"
 #include "runtime/synchronization.h"
 
@@ -26,23 +29,31 @@ struct LoadWaiter {
   Event finished;
 };
 
+using LoadWaiters = absl::InlinedVector<std::shared_ptr<LoadWaiter>, 1>;
+
+// If the read has used up the page read timeout, its waiters fail too, and do not repeat it one after another.
+inline void NotifyWaiters(const LoadWaiters& waiters, bool has_timed_out = false) {
+  for (const std::shared_ptr<LoadWaiter>& waiter : waiters) {
+    if (has_timed_out) waiter->has_timed_out = true;
+    if (--waiter->pending_count == 0) waiter->finished.Notify();
+  }
+}
+
 // A read that fills or upgrades a frame. The loop that began it ends it. Other loops reach it through Frame::load,
 // under PageTable::LockPage.
 struct PageLoad {
-  void NotifyWaiters() {
-    for (const std::shared_ptr<LoadWaiter>& waiter : waiters) {
-      if (has_timed_out) waiter->has_timed_out = true;
-      if (--waiter->pending_count == 0) waiter->finished.Notify();
-    }
+  // A waiter that was cancelled no longer shares its entry.
+  [[nodiscard]] bool HasWaiter() const {
+    return std::ranges::any_of(waiters, [](const auto& waiter) { return waiter.use_count() > 1; });
   }
 
   const LoopIndex loop;
   const Access access;
   // A replica has skipped records since the load began, or has received one for a partial page.
   bool is_stale = false;
-  // The read has used up the page read timeout, so its waiters fail too, and do not repeat it one after another.
-  bool has_timed_out = false;
-  absl::InlinedVector<std::shared_ptr<LoadWaiter>, 1> waiters;
+  LoadWaiters waiters;
+  // A compact frame's contents. The load then has no waiters, and any loop may end it.
+  std::optional<CompactCell> cell;
   // The records for the page that a replica has received since the load began, with their operations.
   std::vector<std::pair<RedoRecord, std::string>> pending_records;
 };

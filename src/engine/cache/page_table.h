@@ -20,13 +20,14 @@ inline uint64_t MixBits(uint64_t value) {
 
 inline uint64_t HashPageId(PageId page_id) { return MixBits(MixBits(std::bit_cast<uint64_t>(page_id))); }
 
-// Maps page ids to frames. Lookups write nothing, and since entries never move they miss no page that stays cached.
-// The caller serializes insertions of the same page with LockPage. Shared by all loops.
+// Maps page ids to frames. Lookups write nothing, and since entries never move they miss no page that stays in its
+// frame. The caller serializes insertions of the same page with LockPage. Shared by all loops.
 class PageTable {
  public:
-  PageTable(const MappedArray<Frame>& frames, const MappedArray<Page>& pages, size_t frame_count)
+  PageTable(const MappedArray<Frame>& frames, const MappedArray<Page>& pages, size_t page_count, size_t frame_count)
       : frames_(frames),
         pages_(pages),
+        page_count_(page_count),
         bucket_mask_(std::bit_ceil(frame_count / 3 + 1) - 1),
         buckets_(bucket_mask_ + 1) {}
 
@@ -47,7 +48,7 @@ class PageTable {
       const uint64_t entry = slot.load(std::memory_order_relaxed);
       if ((entry & kTagMask) != GetTag(hash)) continue;
       PrefetchLine(&frames_[entry & ~kTagMask]);
-      PrefetchSlots(pages_[entry & ~kTagMask]);
+      if ((entry & ~kTagMask) < page_count_) PrefetchSlots(pages_[entry & ~kTagMask]);
     }
   }
 
@@ -60,7 +61,7 @@ class PageTable {
         const uint64_t entry = slot.load();
         if ((entry & kTagMask) != GetTag(hash)) continue;
         const size_t index = entry & ~kTagMask;
-        PrefetchSlots(pages_[index]);
+        if (index < page_count_) PrefetchSlots(pages_[index]);
         if (frames_[index].GetPageId() == page_id) return &frames_[index];
       }
       if (bucket.overflow_count.load() == 0) break;
@@ -77,6 +78,13 @@ class PageTable {
     const PageId page_id = frame.GetPageId();
     frame.SetPageId(kReservedPage);
     ReplaceEntry(page_id, MakeEntry(frame, page_id), 0, -1);
+  }
+  // The same for both frames, under LockPage.
+  void ReplaceFrame(Frame& old_frame, Frame& new_frame) {
+    const PageId page_id = old_frame.GetPageId();
+    new_frame.SetPageId(page_id);
+    ReplaceEntry(page_id, MakeEntry(old_frame, page_id), MakeEntry(new_frame, page_id), 0);
+    old_frame.SetPageId(kReservedPage);
   }
 
  private:
@@ -108,6 +116,8 @@ class PageTable {
 
   const MappedArray<Frame>& frames_;
   const MappedArray<Page>& pages_;
+  // The frames from this index on are compact.
+  const size_t page_count_;
   const size_t bucket_mask_;
   MappedArray<Bucket> buckets_;
 };

@@ -14,7 +14,7 @@ void PageReadQueue::PushPage(PageId page_id, Lsn snapshot) {
   read->snapshot = snapshot;
   BufferPool& pool = reader_.GetPool();
   const LoopIndex loop = reader_.GetLoop();
-  if (Frame* const frame = pool.FindFrame(page_id)) {
+  if (Frame* const frame = pool.FindFrameExactly(page_id)) {
     SharedLatch latch = frame->is_loading ? SharedLatch() : pool.TryLatchShared(*frame, page_id, loop, Access::kScan);
     if (latch && !IsPartialPage(latch.GetPage())) {
       read->is_valid = latch.GetPage().lsn <= snapshot;

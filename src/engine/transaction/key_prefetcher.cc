@@ -59,7 +59,7 @@ void KeyPrefetcher::StartDescents(LoopIndex loop) {
 void KeyPrefetcher::CompleteDescents(const CallContext& context) {
   if (!RunDescents(context.loop)) return;
   std::optional<LoadThrottle::Reservation> reservation;
-  pool_.ReserveLoads(std::ranges::count(descents_, Stage::kMissing, &Descent::stage), context, reservation);
+  pool_.ReserveLoads(CountMissingPages(), context, reservation);
   for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
     PageList page_ids;
@@ -74,6 +74,15 @@ void KeyPrefetcher::ListMissingPages(PageList& page_ids) const {
   for (const Descent& descent : descents_) {
     if (descent.stage == Stage::kMissing) page_ids.push_back(descent.page_id);
   }
+}
+
+LoadCount KeyPrefetcher::CountMissingPages() const {
+  LoadCount count;
+  for (const Descent& descent : descents_) {
+    if (descent.stage != Stage::kMissing || pool_.FindFrame(descent.page_id) != nullptr) continue;
+    ++(descent.needs_only_cell ? count.cell_count : count.page_count);
+  }
+  return count;
 }
 
 void KeyPrefetcher::ResumeDescents(const CallContext& context) {

@@ -40,6 +40,8 @@ class KeyPrefetcher {
   // Returns true if a descent has stopped at a page that is not cached.
   bool RunDescents(LoopIndex loop);
   void ListMissingPages(PageList& page_ids) const;
+  // Those of them whose loads have not started.
+  [[nodiscard]] LoadCount CountMissingPages() const;
   void PrefetchMissingPages(LoopIndex loop);
   // Follows the wait for those pages. Suspends if a load has not started or has failed.
   void ResumeDescents(const CallContext& context);

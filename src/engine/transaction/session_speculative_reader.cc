@@ -66,19 +66,16 @@ void SessionSpeculativeReader::LoadPages(absl::FunctionRef<void()> make_requests
     has_descents = has_descents && prefetcher.RunDescents(GetLoop());
 
     KeyPrefetcher::PageList page_ids;
-    size_t unawaited_count = 0;
+    LoadCount load_count = has_descents ? prefetcher.CountMissingPages() : LoadCount();
     for (const Miss& miss : misses_) {
-      if (wait == Wait::kExceptForWrites && miss.is_for_write) {
-        ++unawaited_count;
-      } else {
-        page_ids.push_back(miss.page_id);
-      }
+      const bool is_awaited = wait != Wait::kExceptForWrites || !miss.is_for_write;
+      if (is_awaited) page_ids.push_back(miss.page_id);
+      // The loads that a lookahead has started need no admission.
+      if (!is_awaited || is_uncached(miss.page_id)) ++(miss.query ? load_count.cell_count : load_count.page_count);
     }
     const size_t requested_count = page_ids.size();
     if (has_descents) prefetcher.ListMissingPages(page_ids);
-    // The loads that a lookahead has started need no admission.
-    if (const size_t load_count = unawaited_count + std::ranges::count_if(page_ids, is_uncached);
-        load_count > 0 && !reservation) {
+    if (load_count.page_count + load_count.cell_count > 0 && !reservation) {
       // As for a commit, others may be waiting for the transaction's locks.
       const bool is_writing = !session_.write_set.GetRows().empty();
       pool_.ReserveLoads(load_count, session_.context, reservation,

@@ -5,6 +5,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "protocol/compact_cell.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
@@ -24,18 +25,24 @@ constexpr size_t kMinPacedRequestCount = 8;
 constexpr int kBatchesPerRoundTrip = 5;
 constexpr Duration kMinBatchInterval = 250us;
 constexpr Duration kMaxBatchInterval = 2ms;
-// Of one request.
-constexpr size_t kTypicalReadCount = 64;
-constexpr size_t kTypicalRelayedReadCount = 4;
+// A request costs a node and the server far more than a read does. So a batch for many nodes is followed by a longer
+// interval, which limits the requests to one in this time, up to a few round trips.
+constexpr Duration kRequestInterval = 50us;
+constexpr int kMaxRoundTripsPerInterval = 2;
+constexpr Duration kMaxWideBatchInterval = 8ms;
+// Holds the versions of a typical request.
+constexpr size_t kArenaBlockBytes = 2048;
 
 }  // namespace
 
 struct BatchReader::Request {
   const Node* node = nullptr;
-  pb::ReadBatchRequest message;
+  alignas(8) std::array<char, kArenaBlockBytes> arena_block;
+  google::protobuf::Arena arena{arena_block.data(), arena_block.size()};
+  pb::ReadBatchRequest& message = *google::protobuf::Arena::CreateMessage<pb::ReadBatchRequest>(&arena);
   // Constant once the request has been sent.
   std::vector<Read> reads;
-  // How many copies each of the reads has asked before.
+  // How many copies each of the reads has asked before, or 0 if the request goes through a relay.
   int earlier_attempt_count = 0;
   Lsn snapshot;
   TimePoint start_time;
@@ -43,6 +50,11 @@ struct BatchReader::Request {
   bool is_overdue = false;
   bool is_finished = false;
 };
+
+std::optional<CellQuery> BatchReader::Read::GetSentQuery() const {
+  const auto can_apply = [](const RedoRecord& record) { return CompactCell::CanApplyOperations(record.operations); };
+  return tail == nullptr || std::ranges::all_of(tail->GetRecords(), can_apply) ? query.GetQuery() : std::nullopt;
+}
 
 BatchReader::BatchReader(VolumeState& state, ReadCounters& counters, MemberLookup get_members_at)
     : state_(state),
@@ -96,11 +108,14 @@ void BatchReader::Run() {
       continue;
     }
     // A lone read takes no extra hop.
-    SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count);
+    const auto request_count = static_cast<int64_t>(
+        SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count));
     std::unique_lock lock = LockWithSpinning(mutex_);
     is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
-    const Duration interval =
-        std::clamp<Duration>(selector_.GetMeanLatency() / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval);
+    const Duration latency = selector_.GetMeanLatency();
+    const Duration interval = std::max(
+        std::clamp<Duration>(latency / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval),
+        std::min({request_count * kRequestInterval, kMaxRoundTripsPerInterval * latency, kMaxWideBatchInterval}));
     lock.unlock();
     if (is_paced) {
       SleepUntil(start_time + interval);
@@ -125,7 +140,38 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
   return kNoDeadline;
 }
 
-void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
+BatchReader::Candidates BatchReader::FindCandidates(const Read& read, Lsn required_scl) const {
+  RoutePointer route = state_.topology.FindRoute(read.page_id.segment);
+  if (route == nullptr) return {};
+  const MemberSet members = route->rule.GetVoters() & route->rule.GetFullCopies() & ~read.asked_members;
+  const MemberSet complete_members = get_members_at_(*route, required_scl);
+  return {std::move(route), members, complete_members};
+}
+
+ReadTarget BatchReader::ChooseLocalTarget(const Read& read, Lsn required_scl, TimePoint now) {
+  const SegmentId segment = read.page_id.segment;
+  if (segment >= local_copies_.size() || local_copies_[segment].expiry_time <= now) {
+    const auto [route, members, complete_members] = FindCandidates(read, required_scl);
+    if (route == nullptr || segment == kLogSegment) return {};
+    if (segment >= local_copies_.size()) local_copies_.resize(size_t{segment} + 1);
+    local_copies_[segment].AssignMembers(*route, selector_.SelectOwnSite(*route, members & complete_members), now);
+  }
+  const ReadTarget* const target = local_copies_[segment].ChooseTarget(read.page_id.index, is_node_avoided_);
+  return target == nullptr ? ReadTarget() : *target;
+}
+
+std::pair<RoutePointer, MemberSet> BatchReader::SelectMembers(const Read& read, Lsn required_scl, bool prefers_own_site,
+                                                              TimePoint now) {
+  const auto [route, members, complete_members] = FindCandidates(read, required_scl);
+  if (members == 0) return {};
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  const MemberSet quick_members = selector_.SelectQuickMembers(*route, members, complete_members, now);
+  lock.unlock();
+  const MemberSet local_members = prefers_own_site ? selector_.SelectOwnSite(*route, quick_members) : 0;
+  return {route, local_members != 0 ? local_members : quick_members};
+}
+
+size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   Lsn snapshot;
   for (const Read& read : reads) snapshot = std::max(snapshot, read.min_snapshot);
   if (IsBugInjected("early_batch_position") && !reads.empty()) snapshot = reads.front().min_snapshot;
@@ -141,46 +187,49 @@ void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   // By node and attempt count, as each attempt has its own timeout and path.
   absl::flat_hash_map<std::pair<const Node*, int>, Request*> open_requests;
   ReadDeliveries failures;
+  if (uses_relays) {
+    const std::unique_lock lock = LockWithSpinning(mutex_);
+    selector_.ListAvoidedNodes(now, is_node_avoided_);
+  }
+  size_t first_attempt_count = 0;
   for (auto next = order.begin(); next != order.end();) {
     const SegmentId segment = next->first;
-    const RoutePointer route = state_.topology.FindRoute(segment);
     // Read after `snapshot` was committed and the tails were found, so it covers every other record up to there (I7).
     const Lsn required_scl = state_.segment_positions.GetPosition(segment);
-    const MemberSet preferred = route ? get_members_at_(*route, required_scl) : 0;
-    const MemberSet members = route ? route->rule.GetVoters() & route->rule.GetFullCopies() : 0;
-    const auto select_quick_members = [&](MemberSet candidates) {
-      const std::unique_lock lock = LockWithSpinning(mutex_);
-      return selector_.SelectQuickMembers(*route, candidates, preferred, now);
-    };
-    MemberSet first_choices = members != 0 ? select_quick_members(members) : 0;
-    if (uses_relays && members != 0) first_choices = selector_.PreferOwnSite(*route, first_choices);
-
+    std::optional<std::pair<RoutePointer, MemberSet>> first_choices;
     for (; next != order.end() && next->first == segment; ++next) {
       Read& read = reads[next->second];
-      const int attempt_count = std::popcount(read.asked_members);
-      const MemberSet candidates = members & ~read.asked_members;
-      if (candidates == 0 || attempt_count == kMaxAttemptCount) {
+      int attempt_count = std::popcount(read.asked_members);
+      ReadTarget target = uses_relays && attempt_count == 0 ? ChooseLocalTarget(read, required_scl, now) : ReadTarget();
+      if (target.node == nullptr && attempt_count < kMaxAttemptCount) {
+        if (!first_choices || attempt_count > 0) first_choices = SelectMembers(read, required_scl, uses_relays, now);
+        const auto& [route, members] = *first_choices;
+        if (members != 0) target = GetReadTarget(*route, CopySelector::ChooseMember(read.page_id.index, members));
+        if (attempt_count > 0) first_choices.reset();
+      }
+      if (target.node == nullptr) {
         RecordProbe("volume.batched_read_failed");
         failures.AddDelivery({read.ticket});
         continue;
       }
-      const size_t member = CopySelector::ChooseMember(
-          read.page_id.index, attempt_count == 0 ? first_choices : select_quick_members(candidates));
-      read.asked_members |= GetMemberBit(member);
+      read.asked_members |= GetMemberBit(target.member);
+      first_attempt_count += attempt_count == 0 ? 1 : 0;
+      // Another copy has another relay. Sent directly, each read of an overdue request would take a message of its own.
+      if (uses_relays && attempt_count == 1) attempt_count = 0;
 
-      Request*& request = open_requests[{route->nodes[member], attempt_count}];
+      Request*& request = open_requests[{target.node, attempt_count}];
       if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
-        request = requests.emplace_back(std::make_shared<Request>()).get();
-        request->node = route->nodes[member];
+        request = requests.emplace_back(std::make_shared_for_overwrite<Request>()).get();
+        request->node = target.node;
         request->earlier_attempt_count = attempt_count;
-        request->reads.reserve(
-            std::min(reads.size() / 4 + 1, uses_relays ? kTypicalRelayedReadCount : kTypicalReadCount));
+        request->reads.reserve(std::min({reads.size(), 2 * typical_read_count_, kMaxBatchReadCount}));
       }
       auto& versions = *request->message.mutable_versions();
-      if (versions.empty() || versions.rbegin()->segment() != segment) {
+      if (versions.empty() || versions.rbegin()->segment() != segment ||
+          versions.rbegin()->copy_id() != target.copy_id) {
         pb::SegmentVersion& version = *versions.Add();
         version.set_segment(segment);
-        version.set_copy_id(route->rule.GetMembers()[member].id());
+        version.set_copy_id(target.copy_id);
         version.set_snapshot_lsn(snapshot.GetValue());
         version.set_required_scl(required_scl.GetValue());
       }
@@ -189,15 +238,16 @@ void BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       request->reads.push_back(std::move(read));
     }
   }
+  counters_.read_count += first_attempt_count;
+  if (!requests.empty()) typical_read_count_ = reads.size() / requests.size();
   for (const RequestPointer& request : requests) {
-    // The relay may be why the first attempt has failed.
     SendRequest(request, snapshot, uses_relays && request->earlier_attempt_count == 0);
   }
   relays_.SendCalls();
+  return requests.size();
 }
 
 void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed) {
-  if (request->earlier_attempt_count == 0) counters_.read_count += request->reads.size();
   counters_.request_count += request->reads.size();
   request->snapshot = snapshot;
   request->start_time = GetTime();

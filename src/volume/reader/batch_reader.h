@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "volume/reader/copy_selector.h"
+#include "volume/reader/local_copies.h"
 #include "volume/reader/pending_reads.h"
 #include "volume/reader/read_counters.h"
 #include "volume/reader/read_relays.h"
@@ -20,8 +21,8 @@ namespace hexad::volume {
 
 // Serves Volume::StartRead with one request to each node for all the reads of an interval, and with no fiber or timer
 // for a read. The reads that a request leaves unanswered, or has not answered in time, join the next batch and go to
-// other copies. Under load, a large cluster's first attempts go through relays. Only a read's first result counts.
-// Thread-safe. See journal/decisions/cell_reads.md.
+// other copies. Under load, a large cluster's first two attempts go through relays, and if they can to the own site.
+// Only a read's first result counts. Thread-safe. See journal/decisions/cell_reads.md.
 class BatchReader {
  public:
   // Returns the members that are known to have reached an LSN, or all members.
@@ -38,8 +39,8 @@ class BatchReader {
 
  private:
   struct Read {
-    // The tail's records apply only to a whole page.
-    [[nodiscard]] std::optional<CellQuery> GetSentQuery() const { return tail ? std::nullopt : query.GetQuery(); }
+    // Nothing if the tail's records need the whole page.
+    [[nodiscard]] std::optional<CellQuery> GetSentQuery() const;
 
     ReadTicket ticket;
     PageId page_id;
@@ -49,6 +50,11 @@ class BatchReader {
     StoredQuery query;
     // As of the latest attempt.
     std::shared_ptr<const PageTail> tail;
+  };
+  struct Candidates {
+    RoutePointer route;
+    MemberSet members = 0;
+    MemberSet complete_members = 0;
   };
   struct Request;
   using RequestPointer = std::shared_ptr<Request>;
@@ -66,8 +72,15 @@ class BatchReader {
   // Leaves `reads` empty.
   void QueueReads(std::vector<Read>& reads);
 
-  // Only from Run.
-  void SendBatch(std::vector<Read>& reads, bool uses_relays);
+  // Only from Run. Returns the number of requests.
+  size_t SendBatch(std::vector<Read>& reads, bool uses_relays);
+  // The segment's full voters that `read` has not asked, and those of all members that are known to be complete.
+  Candidates FindCandidates(const Read& read, Lsn required_scl) const;
+  // For a first attempt. The result has no node if the own site has no usable copy.
+  ReadTarget ChooseLocalTarget(const Read& read, Lsn required_scl, TimePoint now);
+  // The quickest candidates, if there are any.
+  std::pair<RoutePointer, MemberSet> SelectMembers(const Read& read, Lsn required_scl, bool prefers_own_site,
+                                                   TimePoint now);
   void SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed);
   // Adds the reads of the requests that have become overdue. Returns when the next one does.
   TimePoint CollectOverdueReads(std::vector<Read>& reads);
@@ -95,6 +108,11 @@ class BatchReader {
   std::multimap<TimePoint, std::weak_ptr<Request>> sent_requests_;
   // Only for Run.
   ReadRelays relays_;
+  // By segment.
+  std::vector<LocalCopies> local_copies_;
+  // As of the current batch. See CopySelector::ListAvoidedNodes.
+  std::vector<bool> is_node_avoided_;
+  size_t typical_read_count_ = 1;
 };
 
 }  // namespace hexad::volume

@@ -14,6 +14,8 @@ constexpr double kHedgeBudgetPerRead = 0.03;
 constexpr double kMaxHedgeBudget = 512;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
+// Of a node's latency to the mean.
+constexpr int kSlowNodeFactor = 2;
 // Until a node has been measured.
 constexpr Duration kLocalLatency = 200us;
 constexpr Duration kRemoteLatency = 1ms;
@@ -57,12 +59,22 @@ MemberSet CopySelector::SelectQuickMembers(const Route& route, MemberSet candida
   return candidates;
 }
 
-MemberSet CopySelector::PreferOwnSite(const Route& route, MemberSet members) const {
+MemberSet CopySelector::SelectOwnSite(const Route& route, MemberSet members) const {
   MemberSet local_members = 0;
   for (size_t member = 0; member < route.nodes.size(); ++member) {
     if (route.nodes[member]->site == own_site_) local_members |= GetMemberBit(member);
   }
-  return (members & local_members) != 0 ? members & local_members : members;
+  return members & local_members;
+}
+
+void CopySelector::ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided) const {
+  const Duration max_latency = kSlowNodeFactor * std::max(mean_latency_, kLocalLatency);
+  is_avoided.clear();
+  for (const NodeLoad& load : loads_) {
+    // Only a request updates the estimate, so a slow node still gets one at a time.
+    const bool is_slow = load.smoothed_latency > max_latency && load.outstanding_count > 0;
+    is_avoided.push_back(load.overdue_count > 0 || now < load.avoid_until || is_slow);
+  }
 }
 
 // Rendezvous hashing, so that a page's second choice is stable too.

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "volume/topology.h"
 
@@ -17,8 +18,10 @@ class CopySelector {
 
   // Returns at least one of `candidates`, which is not empty. `preferred` are the members known to be complete.
   MemberSet SelectQuickMembers(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now);
-  // Returns those of `members` that are in this server's site, or else all of them. Needs no mutex.
-  [[nodiscard]] MemberSet PreferOwnSite(const Route& route, MemberSet members) const;
+  // Returns those of `members` that are in this server's site. Needs no mutex.
+  [[nodiscard]] MemberSet SelectOwnSite(const Route& route, MemberSet members) const;
+  // By Node::index: whether the node is overdue, has failed recently, or is far slower than the others.
+  void ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided) const;
   // Returns the page's usual copy among `members`, which is not empty.
   static size_t ChooseMember(PageIndex page, MemberSet members);
 

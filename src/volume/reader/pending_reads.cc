@@ -2,9 +2,28 @@
 
 #include <algorithm>
 
+#include "protocol/compact_cell.h"
+#include "runtime/probe.h"
 #include "runtime/processor.h"
 
 namespace hexad::volume {
+namespace {
+
+bool BuildPage(const ReadResult& result, const std::optional<CellQuery>& query, const PageTail* tail, Page& page) {
+  const auto* const summary = std::get_if<PageSummary>(&result.contents);
+  if (tail == nullptr || summary == nullptr || !query) {
+    result.BuildPage(query, page);
+    return tail == nullptr || tail->ApplyRecords(page).ok();
+  }
+  RecordProbe("volume.tail_applied_to_cell");
+  CompactCell cell(*summary, query->key);
+  const auto apply_record = [&](const RedoRecord& record) { return cell.ApplyRecord(record); };
+  if (!std::ranges::all_of(tail->GetRecords(), apply_record) || !cell.IsValid()) return false;
+  cell.BuildPage(page);
+  return true;
+}
+
+}  // namespace
 
 StoredQuery::StoredQuery(const std::optional<CellQuery>& query) : is_cell_read_(query.has_value()) {
   if (!query) return;
@@ -58,8 +77,7 @@ void PendingReads::FinishReads(std::span<const ReadDeliveries::Delivery> deliver
     Slot& slot = slots_[ticket.slot_index];
     if (slot.generation != ticket.generation) continue;
     ++slot.generation;
-    if (result) result->BuildPage(tail ? std::nullopt : slot.query.GetQuery(), *slot.page);
-    const bool is_valid = result && (!tail || tail->ApplyRecords(*slot.page).ok());
+    const bool is_valid = result && BuildPage(*result, slot.query.GetQuery(), tail.get(), *slot.page);
     free_slot_indexes_.push_back(ticket.slot_index);
     // The callback may start a read, which reuses or moves the slot.
     std::exchange(slot.callback, nullptr)(is_valid);

@@ -56,7 +56,6 @@ class ReadDeliveries {
     ReadTicket ticket;
     // Valid for the read's query. Nothing if the read has failed.
     std::optional<ReadResult> result;
-    // If there is one, `result` is a whole page.
     std::shared_ptr<const PageTail> tail;
   };
   void AddDelivery(const Delivery& delivery);

@@ -53,15 +53,24 @@ absl::Status CheckedVolume::ReadPage(PageId page_id, Lsn snapshot, Page& page, T
   return status;
 }
 
-void CheckedVolume::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
-                              ReadCallback callback) {
-  auto check_result = [this, page_id, min_snapshot, &page, callback = std::move(callback)](bool is_valid) mutable {
-    if (is_valid) CheckReadResult(page_id, min_snapshot, page);
-    const Duration delay = DrawDelay();
-    if (delay == Duration()) return callback(is_valid);
-    Spawn([delay, is_valid, callback = std::move(callback)]() mutable {
-      Sleep(delay);
+void CheckedVolume::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot,
+                              Page& caller_page, ReadCallback callback) {
+  // The caller's page may be written only just before its callback.
+  auto result = std::make_unique<Page>();
+  Page& page = *result;
+  auto check_result = [this, page_id, min_snapshot, &caller_page, result = std::move(result),
+                       callback = std::move(callback)](bool is_valid) mutable {
+    if (is_valid) CheckReadResult(page_id, min_snapshot, *result);
+    auto deliver_result = [&caller_page, is_valid, result = std::move(result),
+                           callback = std::move(callback)]() mutable {
+      if (is_valid) caller_page = *result;
       callback(is_valid);
+    };
+    const Duration delay = DrawDelay();
+    if (delay == Duration()) return deliver_result();
+    Spawn([delay, deliver_result = std::move(deliver_result)]() mutable {
+      Sleep(delay);
+      deliver_result();
     });
   };
   const Duration delay = DrawDelay();

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "protocol/compact_cell.h"
 #include "protocol/read_batch.h"
 #include "protocol/redo_operations.h"
 #include "simulation/random.h"
@@ -78,6 +79,7 @@ class ModelPage {
       EXPECT_FALSE(ApplyRedo(record, copy).ok());
       return;
     }
+    last_operations = operations;
     cells[key] = cell;
     if (is_removal) cells.erase(key);
     EXPECT_TRUE(ApplyRedo(record, page).ok());
@@ -111,6 +113,8 @@ class ModelPage {
   }
 
   Random random;
+  // Of the last change that fitted.
+  std::string last_operations;
   Page page{};
   std::map<std::string, std::string> cells;
 
@@ -250,6 +254,40 @@ TEST(ReadBatchTest, ResultIsPartialUnlessWholePageIsNeeded) {
     }
   }
   EXPECT_GT(split_count, 20);
+}
+
+TEST(CompactCellTest, FollowsChangesToAnyCellOrFails) {
+  size_t followed_count = 0;
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    ModelPage model(seed);
+    const std::string key = model.DrawKey();
+    const std::optional<PageSummary> summary = SummarizePage(model.page, key);
+    if (!summary) continue;
+    CompactCell cell(*summary, key);
+    for (int count = 0; count < 20; ++count) {
+      const std::string changed_key = model.random.DrawBoolean(0.2) ? key : model.DrawKey();
+      const bool is_replacement = model.cells.contains(changed_key);
+      RedoRecord record{.lsn = model.page.lsn + 1, .page_version = model.page.version};
+      model.ChangeCell(changed_key, nullptr);
+      if (model.page.lsn != record.lsn) continue;
+      record.operations = model.last_operations;
+      const bool is_removal = !model.cells.contains(changed_key);
+      EXPECT_EQ(CompactCell::CanApplyOperations(record.operations), !is_removal);
+      if (!cell.ApplyRecord(record)) {
+        EXPECT_TRUE(is_removal || (is_replacement && !model.cells.contains(key)));
+        break;
+      }
+      ASSERT_EQ(cell.IsValid(), model.CanBePartial(key));
+      if (!cell.IsValid()) continue;
+      ++followed_count;
+      Page page;
+      cell.BuildPage(page);
+      CompactCell(page).BuildPage(page);
+      model.ExpectPartialPage(page, key);
+    }
+  }
+  EXPECT_GT(followed_count, kSeedCount);
 }
 
 }  // namespace

@@ -213,6 +213,25 @@ TEST_P(CellChangeTest, FrameIsEvictedOnlyOnceItIsDurable) {
   });
 }
 
+TEST_P(CellChangeTest, UndurableCommitsInMoreLeavesThanFramesKeepTheirCellsAndBeforeImages) {
+  RunCellTest([&] {
+    const std::optional<std::string> old_value = FindRow(change.key);
+    const auto reader = writer->Begin(Isolation::kRepeatableRead);
+    reader->ExistsAtSnapshot(tree);
+    storage->SetDurabilityPaused(true);
+    CommitChange(change);
+    for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) CommitChange({key, "changed"});
+    EXPECT_GT(CountProbe("committed_frame_compacted"), 100);
+    ResetCounts();
+    EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
+    ExpectLockedRow(change.key);
+    EXPECT_EQ(CountProbe("committed_frame_expanded"), 1);
+    EXPECT_EQ(CountReads(), 0);
+    ExpectLockedRow(kOtherKey);
+    EXPECT_EQ(CountProbe("upgrade_merged"), 1);
+  });
+}
+
 TEST_P(CellChangeTest, OldSnapshotRollsBackPartialAndUpgradedFrame) {
   RunCellTest([&] {
     const std::optional<std::string> old_value = FindRow(change.key);
@@ -384,6 +403,33 @@ TEST_F(CellReadTest, InsertionIntoFullLeafReadsWholePageAtOnce) {
     ResetCounts();
     CommitChange({kAbsentKey, std::string(450, 'n')});
     EXPECT_EQ(CountProbe("partial_frame"), 0);
+  });
+}
+
+TEST_F(CellReadTest, ReadsOfMoreCellsThanFramesTakeOneRound) {
+  RunCellTest([&] {
+    constexpr uint64_t kTransactionCount = 25;
+    constexpr uint64_t kKeysPerTransaction = 4;
+    constexpr Duration kReadDuration = 100ms;
+    storage->SetReadHook([&](PageId) {
+      Sleep(kReadDuration);
+      return absl::OkStatus();
+    });
+    const TimePoint start_time = GetTime();
+    RunConcurrently(kTransactionCount, kTransactionCount, [&](size_t index) {
+      writer->Run([&](Transaction& transaction) {
+        std::vector<uint64_t> keys;
+        while (keys.size() < kKeysPerTransaction)
+          keys.push_back((keys.size() * kTransactionCount + index) * kLeafKeySpan);
+        for (const uint64_t key : keys) transaction.PrefetchForUpdate(tree, MakeKey(key));
+        for (const uint64_t key : keys) {
+          EXPECT_EQ(LockValue(transaction, tree, MakeKey(key)), kRow);
+          ApplyChange(transaction, {key, std::string(kRow.size(), 'n')});
+        }
+      });
+    });
+    EXPECT_EQ((GetTime() - start_time) / kReadDuration, 1);
+    EXPECT_EQ(CountReads(), kTransactionCount * kKeysPerTransaction);
   });
 }
 

@@ -32,7 +32,7 @@ class LoadThrottleTest : public testing::Test {
   void StartTransaction(char name, LoadThrottle::Priority priority, Duration load_duration,
                         TimePoint deadline = kNoDeadline) {
     Spawn([=, this] {
-      const LoadThrottle::Reservation reservation(*throttle_, kFrameCount, priority, deadline);
+      const LoadThrottle::Reservation reservation(*throttle_, {kFrameCount}, priority, deadline);
       admitted_names_ += name;
       admission_times_ms_.push_back((GetTime() - start_time_) / 1ms);
       Sleep(load_duration);

@@ -1,0 +1,82 @@
+// The part of BufferPool that reads cells into compact frames, and gives those a page's memory when they are needed.
+#include <algorithm>
+
+#include "engine/cache/buffer_pool.h"
+#include "engine/cache/frame_observer.h"
+#include "runtime/probe.h"
+
+namespace hexad::engine {
+
+bool BufferPool::TryStartCompactLoad(PageId page_id, const CellQuery& query, LoopIndex loop) {
+  if (prefetch_count_.GetValue() < min_compact_prefetch_count_ || !snapshots_.IsWriter()) return false;
+  Frame* const frame = frames_.GetCompactFrames().TryAllocateFrame(loop);
+  if (frame == nullptr) return false;
+  if (!BeginLoad(*frame, page_id, loop, Access::kNormal)) return true;
+  LoopState& state = states_[loop];
+  state.cell_read_count.Add(1);
+  if (state.result_page == nullptr) state.result_page = std::make_unique<Page>();
+  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *state.result_page,
+                    [this, frame, loop](bool is_valid) { FinishCompactLoad(*frame, is_valid, loop); });
+  return true;
+}
+
+void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop) {
+  const PageId page_id = compact.GetPageId();
+  const Page& page = *states_[loop].result_page;
+  PageLoad& load = *compact.load.load();
+  if (is_valid && IsPartialPage(page)) {
+    RecordProbe("engine.compact_cell_read");
+    std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+    load.cell.emplace(page);
+    const bool is_awaited = load.HasWaiter();
+    const LoadWaiters waiters = std::exchange(load.waiters, {});
+    lock.unlock();
+    if (is_awaited) return NotifyWaiters(waiters);
+    // A lookahead continues from what the cache has.
+    Frame* const frame = frames_.TryAllocateFrame(loop);
+    return frame == nullptr ? frames_.GetCompactFrames().DiscardCell(page_id, loop) : ExpandCell(page_id, *frame, loop);
+  }
+  Frame* const frame = is_valid ? frames_.TryAllocateFrame(loop) : nullptr;
+  if (frame == nullptr) {
+    FinishLoad(compact, /*is_valid=*/false);
+    return;
+  }
+  *frame->page = page;
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  frame->is_loading = true;
+  frame->load = compact.load.exchange(nullptr);
+  frames_.GetTable().ReplaceFrame(compact, *frame);
+  lock.unlock();
+  frames_.GetCompactFrames().FreeFrame(compact, loop);
+  FinishLoad(*frame, /*is_valid=*/true);
+}
+
+void BufferPool::ExpandCells(std::span<const PageId> page_ids, const CallContext& context) {
+  for (const PageId page_id : page_ids) {
+    const Frame* const frame = FindFrame(page_id);
+    if (frame != nullptr && CompactFrames::IsCompact(*frame)) ExpandCell(page_id, AllocateFrame(context), context.loop);
+  }
+}
+
+void BufferPool::ExpandCell(PageId page_id, Frame& frame, LoopIndex loop) {
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  Frame* const compact = FindFrame(page_id);
+  if (compact == nullptr || !CompactFrames::IsCompact(*compact) || !compact->load.load()->cell) {
+    return frames_.FreeFrame(frame);
+  }
+  const std::unique_ptr<PageLoad> load(compact->load.exchange(nullptr));
+  load->cell->BuildPage(*frame.page);
+  const Lsn commit_lsn = compact->commit_lsn;
+  if (commit_lsn != Lsn()) RecordProbe("engine.committed_frame_expanded");
+  frame.commit_lsn.store(commit_lsn, std::memory_order_relaxed);
+  frame.undo_chain = compact->undo_chain;
+  frame.is_partial.store(true, std::memory_order_relaxed);
+  frame.RaiseUsage(Frame::kLeafUsage);
+  ObserveFrame(volume_, FrameEvent::kLoaded, page_id, *frame.page);
+  frames_.GetTable().ReplaceFrame(*compact, frame);
+  frame.UnlatchExclusive();
+  lock.unlock();
+  frames_.GetCompactFrames().FreeFrame(*compact, loop);
+}
+
+}  // namespace hexad::engine
