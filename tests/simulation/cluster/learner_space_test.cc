@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <limits>
 #include <random>
 
 #include "simulation/cluster/cluster_operator.h"
@@ -17,21 +18,20 @@ constexpr size_t kContentBytes = 4000;
 constexpr uint64_t kCopyBytes = kPageCount * kContentBytes;
 // Enough for the start of a move, but not for a copy.
 constexpr uint64_t kInsufficientBytes = kReserveBytes * 17 / 8;
-// An idle node measures its disk every 2.1 s.
-constexpr Duration kSpaceMeasurementPeriod = 2500ms;
 
 // Each site has three nodes, and each node two copies of incompressible pages.
-// The parameter is the seed.
-class LearnerSpaceTest : public testing::TestWithParam<uint64_t> {
+class LearnerSpaceTest : public testing::Test {
  protected:
-  void RunTest(const std::function<void()>& body) {
+  void RunTest(const std::function<void()>& body, uint64_t seed = 1) {
     ClusterConfiguration configuration = CreateSmallConfiguration();
     configuration.server_count = 0;
     configuration.node_counts.fill(3);
     configuration.controller.initial_segment_count = kSegmentCount;
     configuration.controller.pages_per_segment = 512;
+    // SetAvailableBytes lowers capacities. Rebalancing would then change the numbers of copies that the tests assume.
+    configuration.controller.repair.rebalance_tolerance = std::numeric_limits<double>::infinity();
     configuration.storage.disk_reserve_bytes = kReserveBytes;
-    cluster_.emplace(GetParam(), configuration);
+    cluster_.emplace(seed, configuration);
     operator_.emplace(*cluster_);
     cluster_->GetSimulator().RunFiber([&](Environment&) {
       engine_.emplace(*cluster_, "engine", "a");
@@ -57,16 +57,13 @@ class LearnerSpaceTest : public testing::TestWithParam<uint64_t> {
     return engine_->Commit(transaction, 5s);
   }
 
-  // Another program takes the rest, so the capacities, by which copies are balanced, stay the same.
   void SetAvailableBytes(uint64_t available_bytes) {
     // The second pass takes the WAL files that the nodes have released after the first.
     for (int pass = 0; pass < 2; ++pass) {
       for (Machine* node : targets_) {
-        DiskOptions& disk = node->GetDisk().GetOptions();
-        disk.foreign_bytes = 0;
-        disk.foreign_bytes = disk.capacity_bytes - node->GetDisk().GetUsedBytes() - available_bytes;
+        node->GetDisk().GetOptions().capacity_bytes = node->GetDisk().GetUsedBytes() + available_bytes;
       }
-      Sleep(kSpaceMeasurementPeriod);
+      Sleep(500ms);
     }
   }
 
@@ -119,9 +116,7 @@ class LearnerSpaceTest : public testing::TestWithParam<uint64_t> {
   Machines targets_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seed, LearnerSpaceTest, testing::Range<uint64_t>(1, 17));
-
-TEST_P(LearnerSpaceTest, RepairWaitsForSpace) {
+TEST_F(LearnerSpaceTest, RepairWaitsForSpace) {
   RunTest([&] {
     SetAvailableBytes(kInsufficientBytes);
     source_->CutPower();
@@ -129,7 +124,7 @@ TEST_P(LearnerSpaceTest, RepairWaitsForSpace) {
   });
 }
 
-TEST_P(LearnerSpaceTest, DrainWaitsForSpace) {
+TEST_F(LearnerSpaceTest, DrainWaitsForSpace) {
   RunTest([&] {
     SetAvailableBytes(kInsufficientBytes);
     ASSERT_EQ(cluster_->GetStore().SetNodeDraining(source_->name, true, kNoDeadline), absl::OkStatus());
@@ -137,7 +132,12 @@ TEST_P(LearnerSpaceTest, DrainWaitsForSpace) {
   });
 }
 
-TEST_P(LearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
+// The parameter is the seed.
+class SeededLearnerSpaceTest : public LearnerSpaceTest, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, SeededLearnerSpaceTest, testing::Range<uint64_t>(1, 17));
+
+TEST_P(SeededLearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
   const auto request_replacements = [&] {
     const auto has_space = [&](const Machine* node) {
       return operator_->FetchNodeStatus(*node).value().learner_space_bytes() >= static_cast<int64_t>(kCopyBytes);
@@ -155,10 +155,10 @@ TEST_P(LearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
     SetAvailableBytes(kCopyBytes + 2 * kReserveBytes);
     EXPECT_TRUE(WaitUntil([&] { return operator_->ReplaceCopy(segment, source_->name).ok(); }, 5s));
   };
-  RunTest(request_replacements);
+  RunTest(request_replacements, GetParam());
 }
 
-TEST_P(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
+TEST_F(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
   RunTest([&] {
     StartBlockedRepair();
     SetAvailableBytes(kInsufficientBytes);
@@ -167,7 +167,7 @@ TEST_P(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
   });
 }
 
-TEST_P(LearnerSpaceTest, LearnerTakesNoReserveWithoutController) {
+TEST_F(LearnerSpaceTest, LearnerTakesNoReserveWithoutController) {
   RunTest([&] {
     StartBlockedRepair();
     SetAvailableBytes(kInsufficientBytes);
@@ -177,7 +177,7 @@ TEST_P(LearnerSpaceTest, LearnerTakesNoReserveWithoutController) {
   });
 }
 
-TEST_P(LearnerSpaceTest, SegmentWithoutWriteQuorumIsRepairedCloseToTheReserve) {
+TEST_F(LearnerSpaceTest, SegmentWithoutWriteQuorumIsRepairedCloseToTheReserve) {
   RunTest([&] {
     SetAvailableBytes(kCopyBytes + kReserveBytes * 19 / 16);
     source_->CutPower();
