@@ -14,6 +14,7 @@ class CompactCell {
   CompactCell(const PageSummary& summary, std::string_view key);
   explicit CompactCell(const Page& partial_page);
 
+  [[nodiscard]] std::string_view GetKey() const { return {bytes_.data(), key_bytes_}; }
   // True if BuildPage may be called.
   [[nodiscard]] bool IsValid() const { return IsValidSummary(GetSummary(), GetKey()); }
   void BuildPage(Page& page) const { BuildPartialPage(GetSummary(), GetKey(), page); }
@@ -25,7 +26,6 @@ class CompactCell {
   [[nodiscard]] bool ApplyRecord(const RedoRecord& record);
 
  private:
-  [[nodiscard]] std::string_view GetKey() const { return {bytes_.data(), key_bytes_}; }
   [[nodiscard]] PageSummary GetSummary() const;
   bool InsertCell(size_t index, std::string_view cell);
   bool SpliceCell(size_t index, size_t offset, size_t removed_bytes, std::string_view bytes);

@@ -129,11 +129,23 @@ absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, const CallCo
   }
 }
 
-void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context) {
-  // After an error, and once `waiter` is gone, so that no later cell is kept for it.
+void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context,
+                              absl::FunctionRef<void()> prefetch_again) {
   absl::Cleanup discard_cells = [&] {
     for (const PageId page_id : page_ids) frames_.GetCompactFrames().DiscardCell(page_id, context.loop);
   };
+  if (WaitForReads(page_ids, context)) {
+    const size_t upgrade_count = states_[context.loop].started_upgrade_count;
+    prefetch_again();
+    // An upgrade counts as a load in progress once its fiber has run.
+    if (states_[context.loop].started_upgrade_count != upgrade_count) Yield();
+    WaitForReads(page_ids, context);
+    ExpandCells(page_ids, context);
+  }
+  std::move(discard_cells).Cancel();
+}
+
+bool BufferPool::WaitForReads(std::span<const PageId> page_ids, const CallContext& context) {
   const auto waiter = std::make_shared<LoadWaiter>();
   bool has_compact_frame = false;
   for (const PageId page_id : page_ids) {
@@ -144,24 +156,25 @@ void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContex
       load.waiters.push_back(waiter);
     });
   }
-  if (--waiter->pending_count > 0) {
-    const TimePoint start_time = GetTime();
-    if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
-    if (waiter->has_timed_out) ThrowReadTimeout();
-    states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
-  }
-  if (has_compact_frame) ExpandCells(page_ids, context);
-  std::move(discard_cells).Cancel();
+  if (--waiter->pending_count == 0) return has_compact_frame;
+  const TimePoint start_time = GetTime();
+  if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
+  if (waiter->has_timed_out) ThrowReadTimeout();
+  states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
+  return has_compact_frame;
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
-  const Frame* const frame = FindFrame(page_id);
+  const Frame* const frame = FindFrameToUpgrade(page_id, std::nullopt, loop);
   if (frame == nullptr) return StartPrefetch(page_id, std::nullopt, loop, access);
   if (frame->is_partial) StartUpgrade(page_id, loop);
 }
 
 void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access) {
-  if (query && !ShouldReadCell(page_id)) query = std::nullopt;
+  if (query) {
+    if (!ShouldReadCell(page_id)) query = std::nullopt;
+    RecordCellRequest(loop, /*needs_page=*/!query);
+  }
   if (query && TryStartCompactLoad(page_id, *query, loop)) return;
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
   Frame* const frame = frames_.TryAllocateFrame(loop);
@@ -182,7 +195,10 @@ void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, 
 void BufferPool::ReserveLoads(LoadCount count, const CallContext& context,
                               std::optional<LoadThrottle::Reservation>& result, LoadThrottle::Priority priority) {
   const TimePoint start_time = GetTime();
-  if (!snapshots_.IsWriter()) count = {count.page_count + count.cell_count};
+  // Only the writer has compact frames.
+  const double whole_page_share = snapshots_.IsWriter() ? states_[context.loop].whole_page_share : 1;
+  count.cell_count += static_cast<size_t>(static_cast<double>(count.cell_count * (CompactFrames::kCountPerFrame - 1)) *
+                                          whole_page_share);
   result.emplace(throttle_, count, priority, context.deadline);
   states_[context.loop].admission_wait_us.Add((GetTime() - start_time) / 1us);
 }

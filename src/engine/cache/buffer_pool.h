@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "engine/cache/cancelled_reads.h"
 #include "engine/cache/frame_pool.h"
 #include "engine/cache/load_throttle.h"
@@ -86,7 +87,10 @@ class BufferPool {
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
   // Suspends until the loads of these pages that are in progress have ended. Throws 58030 if one of them timed out.
-  void WaitForLoads(std::span<const PageId> page_ids, const CallContext& context);
+  // Compact frames are expanded last. Before that, `prefetch_again` may start the upgrades of those that turn out to
+  // have another key, and they are awaited too.
+  void WaitForLoads(
+      std::span<const PageId> page_ids, const CallContext& context, absl::FunctionRef<void()> prefetch_again = [] {});
   // LoadPage and PrefetchPage for one key of a leaf. They load the whole page if the cache should keep it.
   void LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context);
   void PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop);
@@ -127,6 +131,9 @@ class BufferPool {
     std::vector<Frame*> committed_partial_frames;
     // Receives the reads of all compact frames, each just before its callback.
     std::unique_ptr<Page> result_page;
+    // A moving average of RecordCellRequest's `needs_page`.
+    double whole_page_share = 0;
+    size_t started_upgrade_count = 0;
     LoopCounter load_count;
     LoopCounter cell_read_count;
     LoopCounter upgrade_count;
@@ -144,6 +151,12 @@ class BufferPool {
   // Returns false if the cell should be read into an ordinary frame.
   bool TryStartCompactLoad(PageId page_id, const CellQuery& query, LoopIndex loop);
   void FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop);
+  // Returns true if one of the pages had a compact frame.
+  bool WaitForReads(std::span<const PageId> page_ids, const CallContext& context);
+  // Returns the page's frame, after expanding a compact one whose cell will not do for `key`, or for the whole page.
+  Frame* FindFrameToUpgrade(PageId page_id, std::optional<std::string_view> key, LoopIndex loop);
+  // Records whether a request for one cell has taken an ordinary frame for its whole page.
+  void RecordCellRequest(LoopIndex loop, bool needs_page);
   // Moves the cells that compact frames have for these pages into ordinary frames.
   void ExpandCells(std::span<const PageId> page_ids, const CallContext& context);
   // The same for one page and the unused `frame`, which is freed if there is no such cell.

@@ -56,9 +56,11 @@ void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallCont
 }
 
 void BufferPool::PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop) {
-  Frame* const frame = FindFrame(page_id);
+  Frame* const frame = FindFrameToUpgrade(page_id, query.key, loop);
   if (frame == nullptr) return StartPrefetch(page_id, query, loop, Access::kNormal);
-  if (LacksKey(*frame, page_id, query.key, loop)) StartUpgrade(page_id, loop);
+  if (!LacksKey(*frame, page_id, query.key, loop) || frame->load != nullptr) return;
+  RecordCellRequest(loop, /*needs_page=*/true);
+  StartUpgrade(page_id, loop);
 }
 
 std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
@@ -109,6 +111,7 @@ void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
   }
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
   prefetch_count_.Add(loop, 1);
+  ++states_[loop].started_upgrade_count;
   Spawn([this, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
     UpgradeFrame(page_id, {.loop = loop}, /*is_prefetch=*/true).IgnoreError();

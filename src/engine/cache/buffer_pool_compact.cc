@@ -41,6 +41,7 @@ void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop
     FinishLoad(compact, /*is_valid=*/false);
     return;
   }
+  RecordCellRequest(loop, /*needs_page=*/true);
   *frame->page = page;
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   frame->is_loading = true;
@@ -49,6 +50,25 @@ void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop
   lock.unlock();
   frames_.GetCompactFrames().FreeFrame(compact, loop);
   FinishLoad(*frame, /*is_valid=*/true);
+}
+
+void BufferPool::RecordCellRequest(LoopIndex loop, bool needs_page) {
+  constexpr double kSmoothing = 1. / 256;
+  double& share = states_[loop].whole_page_share;
+  share += kSmoothing * ((needs_page ? 1 : 0) - share);
+}
+
+Frame* BufferPool::FindFrameToUpgrade(PageId page_id, std::optional<std::string_view> key, LoopIndex loop) {
+  Frame* const found = FindFrame(page_id);
+  if (found == nullptr || !CompactFrames::IsCompact(*found)) return found;
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  const PageLoad* const load = found->GetPageId() == page_id ? found->load.load() : nullptr;
+  const bool needs_upgrade = load != nullptr && load->cell && load->cell->GetKey() != key;
+  lock.unlock();
+  Frame* const frame = needs_upgrade ? frames_.TryAllocateFrame(loop) : nullptr;
+  if (frame == nullptr) return found;
+  ExpandCell(page_id, *frame, loop);
+  return FindFrame(page_id);
 }
 
 void BufferPool::ExpandCells(std::span<const PageId> page_ids, const CallContext& context) {

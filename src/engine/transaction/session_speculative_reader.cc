@@ -88,7 +88,9 @@ void SessionSpeculativeReader::LoadPages(absl::FunctionRef<void()> make_requests
     before_wait();
     // An upgrade counts as a load in progress once its fiber has run.
     if (has_upgrade) Yield();
-    pool_.WaitForLoads(page_ids, session_.context);
+    pool_.WaitForLoads(page_ids, session_.context, [&] {
+      if (has_descents) prefetcher.PrefetchMissingPages(GetLoop());
+    });
     // After a failure or an eviction, the statement loads its pages itself, and reports any error.
     has_requests &=
         WaitForOldVersions() && std::ranges::none_of(std::span(page_ids).first(requested_count), is_uncached);
