@@ -214,8 +214,11 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       }
       read.asked_members |= GetMemberBit(target.member);
       first_attempt_count += attempt_count == 0 ? 1 : 0;
-      // Another copy has another relay. Sent directly, each read of an overdue request would take a message of its own.
-      if (uses_relays && attempt_count == 1) attempt_count = 0;
+      // Sent directly, each read of an overdue request would take a message of its own. But its relay may be the cause.
+      const Node* const previous_node = std::exchange(read.asked_node, target.node);
+      if (uses_relays && attempt_count == 1 && previous_node->relay_group_index != target.node->relay_group_index) {
+        attempt_count = 0;
+      }
 
       Request*& request = open_requests[{target.node, attempt_count}];
       if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {

@@ -50,6 +50,7 @@ class BatchReader {
     StoredQuery query;
     // As of the latest attempt.
     std::shared_ptr<const PageTail> tail;
+    const Node* asked_node = nullptr;
   };
   struct Candidates {
     RoutePointer route;

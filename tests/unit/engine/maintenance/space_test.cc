@@ -530,7 +530,7 @@ TEST_F(SpaceTest, VerificationFindsALeakedPageAndMisorderedKeys) {
 
 // The transactions need more pages than the cache has, and each read takes long enough for others to be evicted.
 TEST_F(SpaceTest, ConcurrentTransactionsReadTheirAnnouncedPagesOnce) {
-  constexpr uint64_t kTransactionCount = 100;
+  constexpr uint64_t kTransactionCount = 300;
   constexpr uint64_t kKeysPerTransaction = 10;
   constexpr uint64_t kKeyDistance = 100;
   RunTest([&] {
