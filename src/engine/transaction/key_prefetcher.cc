@@ -59,7 +59,10 @@ void KeyPrefetcher::StartDescents(LoopIndex loop) {
 void KeyPrefetcher::CompleteDescents(const CallContext& context) {
   if (!RunDescents(context.loop)) return;
   std::optional<LoadThrottle::Reservation> reservation;
-  pool_.ReserveLoads(CountMissingPages(), context, reservation);
+  LoadCount count = CountMissingPages();
+  // A descent that waits for an inner node needs its cell afterwards.
+  count.cell_count = std::ranges::count(descents_, Stage::kMissing, &Descent::stage);
+  pool_.ReserveLoads(count, context, reservation);
   for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
     PageList page_ids;

@@ -255,7 +255,7 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool 
   request->snapshot = snapshot;
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
-  selector_.StartRequest(*request->node, request->reads.size());
+  selector_.StartRequest(*request->node, request->reads.size(), request->start_time);
   const Duration hedge_delay = selector_.GetHedgeDelay(request->earlier_attempt_count);
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;

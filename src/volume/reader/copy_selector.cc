@@ -72,7 +72,8 @@ void CopySelector::ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided
   is_avoided.clear();
   for (const NodeLoad& load : loads_) {
     // Only a request updates the estimate, so a slow node still gets one at a time.
-    const bool is_slow = load.smoothed_latency > max_latency && load.outstanding_count > 0;
+    const bool is_slow =
+        load.outstanding_count > 0 && std::max(load.smoothed_latency, now - load.progress_time) > max_latency;
     is_avoided.push_back(load.overdue_count > 0 || now < load.avoid_until || is_slow);
   }
 }
@@ -87,8 +88,8 @@ size_t CopySelector::ChooseMember(PageIndex page, MemberSet members) {
   return best.second;
 }
 
-void CopySelector::StartRequest(const Node& node, size_t read_count) {
-  ++GetLoad(node).outstanding_count;
+void CopySelector::StartRequest(const Node& node, size_t read_count, TimePoint now) {
+  if (NodeLoad& load = GetLoad(node); load.outstanding_count++ == 0) load.progress_time = now;
   ++outstanding_count_;
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
 }
@@ -106,6 +107,7 @@ void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::
                                  TimePoint now) {
   NodeLoad& load = GetLoad(node);
   --load.outstanding_count;
+  load.progress_time = now;
   --outstanding_count_;
   if (is_overdue) --load.overdue_count;
   // These are about one page, and not about the node.

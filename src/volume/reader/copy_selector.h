@@ -26,7 +26,7 @@ class CopySelector {
   static size_t ChooseMember(PageIndex page, MemberSet members);
 
   // Each request is started, may become overdue once, and is finished.
-  void StartRequest(const Node& node, size_t read_count);
+  void StartRequest(const Node& node, size_t read_count, TimePoint now);
   void MarkOverdue(const Node& node, size_t read_count);
   void FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency, TimePoint now);
 
@@ -44,6 +44,8 @@ class CopySelector {
     int overdue_count = 0;
     int consecutive_failure_count = 0;
     TimePoint avoid_until;
+    // Of the last reply, or of the request that ended an idle period.
+    TimePoint progress_time;
   };
 
   NodeLoad& GetLoad(const Node& node);

@@ -94,7 +94,7 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         candidates &= ~GetMemberBit(*member);
         hedge_time = now + selector_.GetHedgeDelay(std::popcount(round->outstanding));
         round->outstanding |= GetMemberBit(*member);
-        selector_.StartRequest(*route.nodes[*member], 1);
+        selector_.StartRequest(*route.nodes[*member], 1, now);
       }
     }
     lock.unlock();
