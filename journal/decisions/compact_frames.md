@@ -32,3 +32,25 @@ So the writer's cores bind first, once frames and packets are out of the way.
   Insertions and splices of hidden cells only shift the key's index and the used bytes.
 
 Rejected: pages that overlap in memory, which one compaction would overwrite; and evicting an undurable frame, whose readers would then wait for a quorum.
+
+## Measurements
+
+150 storage nodes and nine log nodes on one 32-core machine, with data on tmpfs and no replica. 20,000,000 accounts and 6,000,000 indexed entries, about 70 times
+a cache of 32 MiB, on 2,048 direct connections in a closed loop for 5 s. Every run was verified. The last three rows are **one run each**, with the changes
+behind temporary switches. Two more rounds, which had each change by itself, exceeded their time limit and left no figures.
+
+| Build | Cache | Row changes/s | p99, ms | CPU for each row change on the writer, and the nodes, in µs | Reads in a message | Read bytes for each row change |
+|---|---|---|---|---|---|---|
+| 9943ee9, three runs | 32 MiB | 76,000 to 82,000 | 348 to 449 | 55 to 63, and 240 to 268 | 3.3 to 3.7 | 476 to 614 |
+| Log segment, without these changes | 32 MiB | 99,000 | 271 | 62, and 188 | 2.9 | 912 |
+| The same | 256 MiB | 167,000 | 236 | 41, and 107 | 7.9 | 1,494 |
+| With them | 32 MiB | 180,000 | 346 | 41, and 92 | 16.2 | 661 |
+
+So 32 MiB now does what took 256. The target of 500,000 is missed. The nodes and the writer used 24 of the machine's cores, the six session threads were 77% busy,
+and 1,338 connections still waited for admission. The writer's profile is flat: copies take 8%, and the compact frames' own functions 5%.
+
+## What failed
+
+- **Expanding every cell before a second round.** Keys in flight share leaves, and those transactions upgraded them one by one, while their other cells lost their frames.
+  The upgrades now start together, before any expansion. A cell also counts for more in the throttle as the share of whole pages rises.
+- **A node that had failed got its next reads with the long hedge delay.** Wider batches mean fewer failures, and so a shorter avoidance of a stalled node. Its requests are now hedged at the ordinary delay.

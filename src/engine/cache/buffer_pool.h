@@ -129,7 +129,7 @@ class BufferPool {
     std::string undo_operations;
     // Of the commit that is being applied.
     std::vector<Frame*> committed_partial_frames;
-    // Receives the reads of all compact frames, each just before its callback.
+    // Receives the reads of all compact frames. Volume::StartRead writes a page only just before its callback.
     std::unique_ptr<Page> result_page;
     // A moving average of RecordCellRequest's `needs_page`.
     double whole_page_share = 0;

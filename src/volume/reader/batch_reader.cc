@@ -256,7 +256,7 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool 
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
   selector_.StartRequest(*request->node, request->reads.size(), request->start_time);
-  const Duration hedge_delay = selector_.GetHedgeDelay(request->earlier_attempt_count);
+  const Duration hedge_delay = selector_.GetHedgeDelay(*request->node, request->earlier_attempt_count);
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
   sent_requests_.emplace(request->start_time + (is_last_attempt ? kLastAttemptTimeout : hedge_delay), request);

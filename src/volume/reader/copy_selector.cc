@@ -103,6 +103,11 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
   return hedge_delay_ * (1 << 2 * (hedge_budget_ < 0 ? 2 : std::min(earlier_request_count, 2)));
 }
 
+Duration CopySelector::GetHedgeDelay(const Node& node, int earlier_request_count) {
+  const bool is_probe = earlier_request_count == 0 && GetLoad(node).consecutive_failure_count > 0;
+  return is_probe ? hedge_delay_ : GetHedgeDelay(earlier_request_count);
+}
+
 void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,
                                  TimePoint now) {
   NodeLoad& load = GetLoad(node);

@@ -33,6 +33,8 @@ class CopySelector {
   // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
   // multiply the requests.
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
+  // The same for a request to `node`. If its last one has failed, a delay is no sign of a general slowdown.
+  [[nodiscard]] Duration GetHedgeDelay(const Node& node, int earlier_request_count);
   [[nodiscard]] Duration GetMeanLatency() const { return mean_latency_; }
   [[nodiscard]] size_t GetOutstandingCount() const { return outstanding_count_; }
 

@@ -16,7 +16,8 @@ add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 
   controller.log_segment_removed controller.log_voter_change
   hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame
   storage.delta_fetched storage.delta_unreadable storage.deltas_materialized storage.held_redo_flushed
-  storage.pinned_page_read storage.pinned_pages_loaded)
+  storage.pinned_page_read storage.pinned_pages_loaded
+  engine.committed_frame_expanded engine.compact_cell_read volume.tail_applied_to_cell)
 add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2
   --require-probes beyond.lost_suffix beyond.stopped recovery.accepted_data_loss)
 add_test(NAME Simulation.UnreachedProbeFails
