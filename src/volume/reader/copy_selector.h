@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "volume/topology.h"
 
@@ -17,19 +18,23 @@ class CopySelector {
 
   // Returns at least one of `candidates`, which is not empty. `preferred` are the members known to be complete.
   MemberSet SelectQuickMembers(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now);
-  // Returns those of `members` that are in this server's site, or else all of them. Needs no mutex.
-  [[nodiscard]] MemberSet PreferOwnSite(const Route& route, MemberSet members) const;
+  // Returns those of `members` that are in this server's site. Needs no mutex.
+  [[nodiscard]] MemberSet SelectOwnSite(const Route& route, MemberSet members) const;
+  // By Node::index: whether the node is overdue, has failed recently, or is far slower than the others.
+  void ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided) const;
   // Returns the page's usual copy among `members`, which is not empty.
   static size_t ChooseMember(PageIndex page, MemberSet members);
 
   // Each request is started, may become overdue once, and is finished.
-  void StartRequest(const Node& node, size_t read_count);
+  void StartRequest(const Node& node, size_t read_count, TimePoint now);
   void MarkOverdue(const Node& node, size_t read_count);
   void FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency, TimePoint now);
 
   // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
   // multiply the requests.
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
+  // The same for a request to `node`. If its last one has failed, a delay is no sign of a general slowdown.
+  [[nodiscard]] Duration GetHedgeDelay(const Node& node, int earlier_request_count);
   [[nodiscard]] Duration GetMeanLatency() const { return mean_latency_; }
   [[nodiscard]] size_t GetOutstandingCount() const { return outstanding_count_; }
 
@@ -41,6 +46,8 @@ class CopySelector {
     int overdue_count = 0;
     int consecutive_failure_count = 0;
     TimePoint avoid_until;
+    // Of the last reply, or of the request that ended an idle period.
+    TimePoint progress_time;
   };
 
   NodeLoad& GetLoad(const Node& node);
