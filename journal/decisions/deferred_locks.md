@@ -26,6 +26,36 @@ supply the missing key. So the check runs at once, and takes the key's shared lo
 no part of a deadlock, and ends with the undo. But a wait for a second key, while the first is held, can close a cycle that statement order would not.
 So this needs the setting, also in a pipeline.
 
+## Results
+
+An idle 32-core virtual machine with one disk, 12 nodes, `scripts/bench deferred --duration 3`, verified, at dcb9447. Three runs, in thousands of row
+changes/s. PostgreSQL's best, on 32 connections, was 27, 30 and 29.
+
+| Through the proxy | Uniform | Zipf | Uniform p99, ms | Zipf p99, ms | Times PostgreSQL |
+|---|---|---|---|---|---|
+| 512 connections | 128; 116; 123 | 128; 125; 124 | 81; 94; 88 | 83; 84; 90 | 4.7; 4.2; 4.3 |
+| 2,048 connections | 118; 123; 112 | 129; 129; 114 | 336; 331; 367 | 350; 325; 365 | 4.7; 4.3; 3.9 |
+
+The targets of 80% of the uniform rate and twice its p99 are met. Five times PostgreSQL is **missed**: hot rows no longer limit the rate, and the
+uniform rate is itself below that. The limit is probably the generator or the proxy, since the writer took under four cores and the generator five,
+but it was not profiled. Nothing was measured on separate machines.
+
+Keeping a pipeline's parameters is at most 1.5% of the server's instructions on the pipelined ledger (callgrind). Its rate was not measured again.
+
+## The proxy without the setting
+
+The target was a cost of at most 20% against direct connections. A session whose lock another waits for now sends a `kUrgent` frame, which exempts it
+from the link's pacing and keeps the loops at both ends polling. `scripts/bench locking --duration 2 --scale 0.3`, thousands of row changes/s:
+
+| | Direct, 32 connections | Proxy | Direct, 128 connections | Proxy |
+|---|---|---|---|---|
+| Before (one run, on another machine of that kind) | 53 | 24 | 46 | 23 |
+| After (two runs) | 61; 65 | 26; 26 | 61; 64 | 26; 25 |
+
+The target is **missed**: the proxy costs 57 to 61%. The guess that pacing and wake-ups were the cause was mostly wrong, and the machines differ too
+much to credit the change with the rest. The rate is the inverse of a hold, which is a number of round trips, and a proxy doubles the TLS writes and
+reads of each. Only a cheaper hop, such as a Unix socket to the proxy, or the setting can close that gap.
+
 ## Checks
 
 - `deferred_statements_test.cc` has each outcome of a race, and compares random pipelines with and without deferral.

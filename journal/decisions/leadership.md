@@ -105,6 +105,35 @@ transaction at 32 clients (0.16 ms, against 0.63 in D). The rule for REPEATABLE 
 All three targets are missed. At 8 clients, each of the three remaining rounds still adds about 0.2 ms, and `COMMIT` takes 1.8 ms against
 PostgreSQL's 1.6. Untried: spreading a probe's four TLS writes over two loops, and answering probes off the nodes' main loops.
 
+## Spreading a probe over several loops
+
+The guess was that the four TLS writes, one after another on one loop, were most of a round. The variants are in commit dcb9447, with
+`bench/variants.sh`. The same kind of machine and method; each figure is one run, in transactions/s.
+
+| Variant | 8 clients | 32 clients | 256 clients | First `SELECT` at 32, ms |
+|---|---|---|---|---|
+| One loop, as now | 2,482; 2,408; 2,605 | 8,131; 8,557; 8,455 | 27,729; 30,527; 25,870 | 0.44; 0.43; 0.44 |
+| E: each node's probes on the loop of its redo, which then polls | 2,594; 2,720; 2,836 | 8,734; 9,161; 9,101 | 25,598; 29,163; 28,578 | 0.43; 0.41; 0.40 |
+| E, and the sealer polls | 2,634; 2,937 | 8,745; 9,544 | 23,173; 27,970 | 0.41; 0.39 |
+| E, with probes at least 100 µs apart | 2,703 | 9,284 | 29,151 | 0.39 |
+| E, with four batches in a round trip; with one | 2,895; 2,094 | 8,758; 7,348 | 22,014; 27,195 | 0.43; 0.53 |
+| PostgreSQL | 3,118; 3,301; 3,212 | 9,944; 9,789; 10,059 | 17,430; 17,936; 17,909 | 0.22; 0.23; 0.22 |
+
+The guess was wrong. E gains 5 to 13% at 8 and 32 clients, but at least as much from the commit, whose loops stay awake, as from the three rounds.
+It reaches 0.85 and 0.91 of PostgreSQL. It is not adopted yet: it keeps up to four more cores polling, and what that costs a writer with eight
+is unmeasured. On tmpfs, one loop did 4,212 and 14,609 transactions/s (one run), so the disk is 40% of a transaction. A batch can
+need twelve synchronous writes on the one disk, where PostgreSQL needs six. Untried: starting the round when the request arrives, before it executes.
+
+The other workloads of `scripts/bench applications` (one run of 2 s each, at e8c656c) have the same gap. The worst is sysbench, with 14 rounds in a
+transaction. Its profile on the writer is flat: 43% kernel, 13% TLS, and no function of the executor above 1%.
+
+| Times PostgreSQL | withdrawals | documents | queues | statements | sweeps | indexes | payments | orders | cards | sysbench |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 32 clients; target 1 | 0.81 | 0.80 | 0.86 | 0.76 | 0.70 | 0.91 | 0.88 | 0.93 | 0.85 | 0.59 |
+| Each side's best; target 2 | 2.09 | 2.46 | 2.31 | 2.05 | 2.07 | 2.30 | 1.74 | 2.16 | 2.08 | 0.87 |
+
+That run's 2.09 for withdrawals is above the 1.4 to 1.7 of the three runs above, which used another table and machine. So the second row is not established.
+
 ## Detecting a dead writer
 
 A needless failover costs more than a late one, so a replica needs two signs: the writer's address refuses it or holds

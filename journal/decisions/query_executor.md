@@ -13,6 +13,7 @@ resolves names, `optimizer/`, which builds a tree of nodes, and `executor/`. Bot
 
 These are instructions for each ledger statement, from one run of `statement_benchmark` under Cachegrind, less its setup. The later
 figures include the new catalog and foreign keys. The simple queries' increase is spread over binding and name resolution.
+A later profile of planning had no function above 5% except the allocator, so only reusing plans would win it back.
 
 | Statements | 9943ee9 | a9bb9c6 |
 |---|---|---|
