@@ -27,3 +27,17 @@ their traffic on their own cores, with a round trip of 2 ms. Each figure is one 
 At 250,000/s, a site was cut off for a minute while one other node was always stopped, for up to 19 s. The cut and the stalled log nodes cost nothing, but writes were refused twice:
 for 1.4 s, when over 100 healthy nodes fell silent 8 s into a stall; and for 2.7 s, when the site's first node answered again, which ended the outage's rules before its copies had caught up.
 Then every machine but the clients' lost power with its unsynced writes. Commits resumed after 26 s, and every acknowledged one was found.
+
+## With distribution by log nodes, and frames on a schedule
+
+Another set of machines, whose writer had a slower processor, so only the ratios to the floor compare with the first.
+
+| Load, through proxies | Hexad | Floor |
+|---|---|---|
+| Closed loop, 4,096 connections from two machines | 496,000 and 481,000: 52% of the floor, against 32% | 943,000 |
+| p99 at 375,000/s, in runs of 5 s | 262 and 131 ms | 48 and 37 ms |
+
+- The writer sent 405 bytes for each row change, and no spare was fed. A distributor's machine was about 35% busy.
+- **The writer's cores are now the limit:** they were 7% idle, at 11 µs for each row change. Of the machine, the session loops had 52% (the engine 21, SQL 13, the protocol 6), and no
+  function over 5%. The log's loops had 9%, the tunnel 13%, and the distributor 4%, for chunks that it built and never sent.
+- The large ledger with compact frames and wider read batches reached 117,000/s, with a p99 of 371 ms, 5.3 reads in each message and a writer that was half idle. Another generator may have overlapped that run.
