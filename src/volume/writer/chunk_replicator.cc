@@ -13,7 +13,9 @@ AppendStream& ChunkReplicator::AddStream(const Node& node, EventLoop& loop, Rela
   Semaphore& attempts =
       connection_attempts_by_site_.try_emplace(node.site, options.max_connection_attempts_per_site).first->second;
   // A node that joins later is presumed reachable, so that segments placed on it do not refuse writes for a moment.
-  const TimePoint silent_since = routes_.empty() ? context_.inherited_silence.GetSilenceStart(node.site) : kNoDeadline;
+  const bool is_presumed_reachable = !routes_.empty() || context_.fenced_nodes.contains(&node);
+  const TimePoint silent_since =
+      is_presumed_reachable ? kNoDeadline : context_.inherited_silence.GetSilenceStart(node.site);
   if (node.index >= streams_.size()) streams_.resize(node.index + 1);
   streams_[node.index] = std::make_unique<AppendStream>(context_.state.environment.GetNetwork(), loop, node,
                                                         context_.volume_epoch, options, silent_since, attempts,
@@ -73,8 +75,9 @@ void ChunkReplicator::ResendIfStuck() {
   }
   RecordProbe("volume.resend");
   last_resend_time_ = now;
-  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes.
-  for (const size_t index : tracker_.ListLaggingNodes()) {
+  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes. All of them
+  // lack a batch that is about to be queued.
+  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period)) {
     streams_[index]->GetLoop().Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }

@@ -17,6 +17,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
       context_{.state = state,
                .volume_epoch = log.volume_epoch,
                .inherited_silence = std::move(inherited_silence),
+               .fenced_nodes = log.fenced_nodes,
                .get_frame_header = [this](TimePoint restart_time) { return GetFrameHeader(restart_time); },
                .handle_health_change = [this] { health_changed_.Notify(); },
                .handle_fence = callbacks_.handle_fence},
@@ -25,7 +26,8 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
       pacer_(state.options),
       admission_(state.options, buffer_, UsesLogSegment(log.volume_epoch)),
       distributor_(UsesLogSegment(log.volume_epoch) ? std::make_unique<Distributor>(context_, admission_) : nullptr),
-      data_(context_, log.segment_lsns, distributor_ ? distributor_->GetReplicatorCallbacks() : GetCommitCallbacks()),
+      data_(context_, IsBugInjected("data_target_is_pgcl") && distributor_ ? log.start_segment_lsns : log.segment_lsns,
+            distributor_ ? distributor_->GetReplicatorCallbacks() : GetCommitCallbacks()),
       sealed_lsn_(GetOpenedLsn(log.volume_epoch)),
       complete_lsn_(GetOpenedLsn(log.volume_epoch)) {
   std::vector<RoutePointer> routes = state.topology.ListRoutes();
@@ -45,6 +47,12 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
     }
     // Commits need not wait until what this server knew to be readable as a replica has been distributed again.
     admission_.CompleteBatches(WriteAdmission::kReadable, state.tail_index.GetReadableLsn(state.commit_lsn.GetLsn()));
+  }
+  if (IsBugInjected("inherited_batch_completes_round") && !kept_batches.empty()) {
+    Spawn(state.distribution_loop, [this, end = log.log_end_lsn] {
+      while (GetDurableLsn() < end) Sleep(100us);
+      rounds_.CompleteRound(rounds_.BeginRound());
+    });
   }
   AdoptRoutes(std::move(routes));
   if (distributor_ != nullptr) distributor_->Start(data_);
@@ -157,7 +165,8 @@ void LogWriter::HandleCompleteBatch(const BatchPointer& batch) {
   }
   if (!IsBugInjected("replica_above_vdl")) callbacks_.handle_complete_batch(batch);
   complete_lsn_ = batch->end;
-  if (batch->ends_transaction) complete_transaction_lsn_ = batch->end;
+  if (batch->ends_transaction || (IsBugInjected("commit_inside_transaction") && distributor_))
+    complete_transaction_lsn_ = batch->end;
   complete_round_ = pacer_.CompleteBatch(*batch);
 }
 
@@ -177,8 +186,9 @@ Availability LogWriter::MonitorNodes(Duration period) {
     replicator->ResendIfStuck();
     replicator->CollectState(replication);
   }
-  Availability availability = EvaluateAvailability(replication.routes, replication.unusable_members, replication.health,
-                                                   now - state_.options.extended_silence_timeout);
+  Availability availability =
+      EvaluateAvailability(replication.routes, replication.unusable_members, replication.health,
+                           now - state_.options.extended_silence_timeout, distributor_ ? &outage_history_ : nullptr);
   // A node that counts as answering may have been silent for almost `silence_timeout`.
   if (!replication.routes.empty()) {
     for (const Node* node : replication.routes.front()->nodes) {
