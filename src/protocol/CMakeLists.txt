@@ -3,6 +3,7 @@ hexad_add_library(protocol
     append_frame.cc
     checksum.cc
     chunk.cc
+    chunk_stream.cc
     cuts.cc
     distribution_batch.cc
     log_batch.cc
@@ -12,5 +13,5 @@ hexad_add_library(protocol
     read_batch.cc
     redo_operations.cc
     slotted_page.cc
-  PROTOS cluster.proto proxy.proto server.proto storage.proto
+  PROTOS cluster.proto distribution.proto proxy.proto server.proto storage.proto
   LIBRARIES hexad_runtime PkgConfig::ISAL PkgConfig::LZ4 protobuf::libprotobuf)

@@ -33,6 +33,8 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.FetchDeltaRequest", kStorage},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
+    // A node can read the same log with ReadTailRequest.
+    Permission{"hexad.pb.OpenChunkStream", kStorage},
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
@@ -100,6 +102,15 @@ absl::Status RequestAuthorizer::VerifyDelegation(std::string_view body) {
                          authenticator_->VerifyStatement(statement, request.delegation()));
   HEXAD_ASSIGN_OR_RETURN(const HolderKind signer_kind, authenticator_->IdentifyKind(signer));
   return signer_kind == HolderKind::kServer ? absl::OkStatus() : absl::PermissionDeniedError("the signer is no server");
+}
+
+absl::Status CheckPeerIsNode(Network& network, const Channel& channel, std::string_view name) {
+  const Authenticator* authenticator = network.GetAuthenticator();
+  if (authenticator == nullptr) return absl::OkStatus();
+  const std::optional<CertificateHolder> holder = channel.GetPeerHolder();
+  if (holder && holder->name == name && authenticator->HasKind(*holder, HolderKind::kStorage)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kPermissionDenied, "the peer at {} lacks the certificate of storage node {}",
+                   channel.GetPeerAddress(), name);
 }
 
 pb::OpenAppendStream DelegateAppendStream(Network& network, pb::OpenAppendStream request, std::string_view relay_name,

@@ -31,6 +31,9 @@ class RequestAuthorizer {
   uint64_t revocation_version_ = 0;
 };
 
+// PermissionDenied unless the peer of `channel` is the storage node `name`, or the network has no certificates.
+absl::Status CheckPeerIsNode(Network& network, const Channel& channel, std::string_view name);
+
 // A relay connects with its own certificate. Returns `request` with this server's permission for the storage node
 // `relay_name` to pass that stream to the node `destination_name`, in the request's epoch.
 pb::OpenAppendStream DelegateAppendStream(Network& network, pb::OpenAppendStream request, std::string_view relay_name,

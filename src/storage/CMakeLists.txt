@@ -53,7 +53,10 @@ hexad_add_library(storage
     repair/scrubber.cc
     service/append_receiver.cc
     service/batch_read.cc
+    service/chunk_ingester.cc
+    service/chunk_subscription.cc
     service/copy_exchange.cc
+    service/log_distributor.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc

@@ -68,10 +68,12 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
+    if (options_.is_log_node) distributor_.AddHandlers(server_);
     if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       const auto tracked_stream = leadership_service_.TrackAppendStream();
-      return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
+      return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, distributor_, channel)
+          .Serve(request);
     });
     server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
       return ServeRelay(environment_.GetNetwork(), request, channel);
@@ -152,6 +154,7 @@ class StorageNode::Components {
   VolumeService volume_service_;
   PeerService peer_service_;
   LeadershipService leadership_service_{*store_};
+  LogDistributor distributor_{store_->GetEpochs(), background_loop_};
   CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
   RpcServer server_;
 };

@@ -43,6 +43,7 @@ hexad_add_library(volume
     writer/chunk_replicator.cc
     writer/data_replicator.cc
     writer/distributor.cc
+    writer/distributor_selector.cc
     writer/durability_tracker.cc
     writer/log_replicator.cc
     writer/log_writer.cc

@@ -107,10 +107,14 @@ struct VolumeOptions {
   // quorum of its data segment, or any has lacked one for this long.
   size_t max_undistributed_bytes = size_t{1} << 30;
   Duration max_undistributed_age = 16s;
-  // Each site's third voter gets the log once no pending batch has completed for `spare_delay`, and until
-  // `spare_duration` after the last such pause.
+  // A site's third voter gets the log once no pending batch has completed for `spare_delay` while one of the other two
+  // lags by as much, and until `spare_duration` after that one has caught up.
   Duration spare_delay = 20ms;
-  Duration spare_duration = 10s;
+  Duration spare_duration = 1s;
+  // Log nodes send the data nodes their chunks, which halves what the writer sends. It takes over for a node that lacks
+  // them for `max_distribution_lag`. See journal/decisions/log_distribution.md.
+  bool uses_distributors = true;
+  Duration max_distribution_lag = 200ms;
 };
 
 }  // namespace hexad::volume

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/append_frame.h"
-#include "protocol/chunk.h"
+#include "protocol/chunk_stream.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
@@ -11,19 +11,21 @@
 namespace hexad::storage {
 namespace {
 
-constexpr int kOverloadPollsPerPeriod = 50;
 constexpr Duration kArrivalReportPeriod = 100ms;
 
 }  // namespace
 
 AppendReceiver::AppendReceiver(CopyStore& store, const StorageOptions& options, const Materializer& materializer,
-                               Gossip& gossip, MembershipFollower& memberships, Channel& channel)
+                               Gossip& gossip, MembershipFollower& memberships, LogDistributor& distributor,
+                               Channel& channel)
     : store_(store),
       options_(options),
       materializer_(materializer),
       gossip_(gossip),
       memberships_(memberships),
-      channel_(channel) {}
+      distributor_(distributor),
+      channel_(channel),
+      ingester_(store, materializer, gossip, memberships) {}
 
 absl::Status AppendReceiver::Serve(const pb::OpenAppendStream& request) {
   epoch_ = request.volume_epoch().epoch();
@@ -46,6 +48,7 @@ absl::Status AppendReceiver::Serve(const pb::OpenAppendStream& request) {
   const absl::Status send_status = SendReplies();
   channel_.Close();
   receiver_finished.Wait();
+  if (subscription_ != nullptr) subscription_->End();
   return send_status.ok() ? receive_status : send_status;
 }
 
@@ -54,7 +57,7 @@ absl::Status AppendReceiver::ReceiveFrames() {
     store_.GetWal().WaitForBufferSpace();
     HEXAD_RETURN_IF_ERROR(WaitForFrame());
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
-    WaitForOverloadToEnd();
+    ingester_.WaitForOverloadToEnd();
     // Nothing suspends between this check and the append, so a fence cannot come between them (I8).
     if (store_.GetEpochs().GetEpoch() != epoch_ && !IsBugInjected("skip_fence")) {
       RecordProbe("storage.frame_fenced");
@@ -80,21 +83,10 @@ absl::Status AppendReceiver::WaitForFrame() {
   return absl::OkStatus();
 }
 
-// A jump of the minimum read point can overload the node for a few milliseconds. A chunk that is discarded then, and
-// that the quorum needs, would delay every commit until a peer has supplied it.
-void AppendReceiver::WaitForOverloadToEnd() {
-  if (materializer_.IsOverloaded()) {
-    overload_deadline_ = std::min(overload_deadline_, GetTime() + options_.max_acknowledgement_delay);
-  }
-  while (materializer_.IsOverloaded()) {
-    if (GetTime() >= overload_deadline_) return;
-    Sleep(options_.maintenance_period / kOverloadPollsPerPeriod);
-  }
-  overload_deadline_ = kNoDeadline;
-}
-
 absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
-  HEXAD_RETURN_IF_ERROR(ConsumeControlHeader(payload) ? ProcessTargets(payload) : ProcessChunks(payload));
+  HEXAD_RETURN_IF_ERROR(ConsumeControlHeader(payload)        ? ProcessTargets(payload)
+                        : ConsumeDistributionHeader(payload) ? ProcessDistributionControl(payload)
+                                                             : ProcessChunks(payload));
   const Wal& wal = store_.GetWal();
   frame_positions_.push_back(wal.GetAppendPosition());
   if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
@@ -121,24 +113,18 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
 absl::Status AppendReceiver::ProcessChunks(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
   store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point);
-  if (materializer_.IsOverloaded() || store_.GetDiskSpace().GetLevel() == pb::SPACE_EXHAUSTED) {
-    RecordProbe("storage.chunks_discarded");
-    HEXAD_RETURN_IF_ERROR(RequestChunksFromPeers(frame.chunks));
-  } else if (!frame.chunks.empty()) {
-    HEXAD_ASSIGN_OR_RETURN(const ChunkLog::AppendResult result, store_.GetChunkLog().AppendChunks(frame.chunks));
-    if (result.has_unknown_segment) memberships_.RequestRefresh();
-    if (result.has_hole) gossip_.RepairIncompleteCopies();
-  }
-  return absl::OkStatus();
+  distributor_.AddLogBatches(frame.chunks);
+  return ingester_.IngestChunks(frame.chunks);
 }
 
-// If the quorum needs these chunks, every session may be waiting for them, and no later chunk reveals the hole.
-absl::Status AppendReceiver::RequestChunksFromPeers(std::string_view chunks) {
-  while (!chunks.empty()) {
-    HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(chunks));
-    const auto entry = store_.GetCopies().find(chunk.segment);
-    if (entry != store_.GetCopies().end()) gossip_.RequestRound(entry->second);
-  }
+absl::Status AppendReceiver::ProcessDistributionControl(std::string_view payload) {
+  pb::DistributionControl control;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(payload, control));
+  if (control.released_lsn() != 0) distributor_.ReleaseBatches(Lsn::FromValue(control.released_lsn()));
+  if (subscription_ != nullptr) std::exchange(subscription_, nullptr)->End();
+  if (control.distributor_name().empty()) return absl::OkStatus();
+  subscription_ = std::make_shared<ChunkSubscription>(store_, ingester_, epoch_, std::move(control));
+  subscription_->Start();
   return absl::OkStatus();
 }
 
@@ -189,6 +175,11 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
     const CopySummary summary{copy->id, copy->membership_epoch, copy->chain.GetScl(), copy->state.GetReportedState()};
     if (std::exchange(*reported++, summary) != summary) copy->GetStatus(*reply.add_copies());
     if (copy->state.NeedsTarget()) reply.set_needs_targets(true);
+  }
+  if (subscription_ != nullptr) {
+    const metadata::Revision revision = memberships_.GetRevision();
+    if (std::exchange(subscribed_revision_, revision) != revision) subscription_->RefreshSegments();
+    if (subscription_->FillReply(reply)) return true;
   }
   return frame_count_ > old_frame_count || !reply.copies().empty() || reply.is_frame_arriving();
 }

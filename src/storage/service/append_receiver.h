@@ -4,10 +4,8 @@
 #include <vector>
 
 #include "rpc/channel.h"
-#include "storage/copy/copy_store.h"
-#include "storage/copy/membership_follower.h"
-#include "storage/pages/materializer.h"
-#include "storage/repair/gossip.h"
+#include "storage/service/chunk_subscription.h"
+#include "storage/service/log_distributor.h"
 
 namespace hexad::storage {
 
@@ -16,7 +14,7 @@ namespace hexad::storage {
 class AppendReceiver {
  public:
   AppendReceiver(CopyStore& store, const StorageOptions& options, const Materializer& materializer, Gossip& gossip,
-                 MembershipFollower& memberships, Channel& channel);
+                 MembershipFollower& memberships, LogDistributor& distributor, Channel& channel);
 
   // Suspends until the connection fails, a frame is malformed or the node enters a newer epoch.
   absl::Status Serve(const pb::OpenAppendStream& request);
@@ -34,11 +32,10 @@ class AppendReceiver {
   absl::Status ReceiveFrames();
   // Suspends until a whole frame is buffered, and meanwhile has its arrival reported.
   absl::Status WaitForFrame();
-  void WaitForOverloadToEnd();
   absl::Status ProcessFrame(std::string_view payload);
-  absl::Status RequestChunksFromPeers(std::string_view chunks);
   absl::Status ProcessChunks(std::string_view payload);
   absl::Status ProcessTargets(std::string_view payload);
+  absl::Status ProcessDistributionControl(std::string_view payload);
   absl::Status SendReplies();
   // Returns false if nothing has changed since the last reply.
   bool BuildReply(pb::AppendReply& reply);
@@ -48,11 +45,15 @@ class AppendReceiver {
   const Materializer& materializer_;
   Gossip& gossip_;
   MembershipFollower& memberships_;
+  LogDistributor& distributor_;
   Channel& channel_;
+  ChunkIngester ingester_;
+  // Null while the writer sends the node's chunks itself.
+  std::shared_ptr<ChunkSubscription> subscription_;
+  // Of the memberships that `subscription_` last looked at.
+  metadata::Revision subscribed_revision_ = 0;
 
   Epoch epoch_ = 0;
-  // Until when frames wait for the current overload to end, instead of being discarded.
-  TimePoint overload_deadline_ = kNoDeadline;
   bool is_receiving_ = true;
   // For each frame that is not yet counted, the WAL position that must be durable first.
   std::deque<WalPosition> frame_positions_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/chunk.h"
+#include "protocol/chunk_stream.h"
 #include "rpc/authorization.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
@@ -69,6 +70,25 @@ void AppendStream::ResendIfIdle() {
 void AppendStream::Resend() {
   DiscardQueue();
   sender_wakeup_.NotifyOne();
+}
+
+void AppendStream::SendControl(const pb::DistributionControl& control) {
+  unsent_control_ = control;
+  sender_wakeup_.NotifyOne();
+  const std::scoped_lock lock(report_mutex_);
+  report_ = {.id = control.subscription_id()};
+}
+
+SubscriptionReport AppendStream::GetSubscriptionReport() const {
+  const std::scoped_lock lock(report_mutex_);
+  return report_;
+}
+
+void AppendStream::UpdateSubscriptionReport() {
+  const std::scoped_lock lock(report_mutex_);
+  if (reply_.subscription_id() != report_.id) return;
+  report_.delivered_lsn = Lsn::FromValue(reply_.delivered_lsn());
+  report_.has_ended = reply_.has_subscription_ended();
 }
 
 void AppendStream::Stop() {
@@ -194,6 +214,8 @@ absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply
   sender_wakeup_.NotifyOne();
   sender_finished.Wait();
   DiscardQueue();
+  const std::scoped_lock lock(report_mutex_);
+  report_.has_ended = !unsent_control_;
   return status;
 }
 
@@ -222,7 +244,9 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     return MakeError(absl::StatusCode::kInvalidArgument, "it reported frame_count {}, which was not sent",
                      reply_.frame_count());
   }
+  if (reply_.subscription_id() != 0) UpdateSubscriptionReport();
   if (reply_.frame_count() > answered_frame_count_) {
+    answered_frame_time_ = send_times_[reply_.frame_count() - answered_frame_count_ - 1];
     if (send_times_.size() >= kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
     for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
     last_answer_time_ = GetTime();
@@ -261,6 +285,10 @@ void AppendStream::SendFrames(Channel& channel) {
       // The next frame flushes it.
       heartbeat_time = targets_time_;
     }
+    if (unsent_control_) {
+      QueueControlFrame(channel);
+      heartbeat_time = send_times_.back();
+    }
     if (resend_lsn_ && queue_.empty()) resend_lsn_ = owner_.CollectMissingChunks(node_, *resend_lsn_, queue_);
     if (queue_.empty() && GetTime() < heartbeat_time) {
       is_sender_idle_ = true;
@@ -283,6 +311,14 @@ void AppendStream::QueueTargetsFrame(Channel& channel) {
   owner_.ListVerificationTargets(node_).AppendToString(&output);
   channel.EndFrame();
   send_times_.push_back(targets_time_ = GetTime());
+}
+
+void AppendStream::QueueControlFrame(Channel& channel) {
+  std::string& output = channel.BeginFrame();
+  AppendDistributionHeader(output);
+  std::exchange(unsent_control_, std::nullopt).value_or(pb::DistributionControl()).AppendToString(&output);
+  channel.EndFrame();
+  send_times_.push_back(GetTime());
 }
 
 void AppendStream::QueueFrame(Channel& channel) {

@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <string>
 
 #include "protocol/append_frame.h"
+#include "protocol/distribution.pb.h"
 #include "protocol/storage.pb.h"
 #include "runtime/synchronization.h"
 #include "volume/topology.h"
@@ -26,6 +28,18 @@ struct NodeHealth {
   // As in HeldSpaceLevels.
   pb::SpaceLevel projected_space_level = pb::SPACE_SUFFICIENT;
   pb::SpaceLevel released_space_level = pb::SPACE_SUFFICIENT;
+};
+
+// The state of a data node's latest subscription, as in pb::AppendReply. It also ends with the connection.
+struct SubscriptionReport {
+  // The writer may resend the chunks up to here. A distributor is about to deliver the later ones.
+  [[nodiscard]] Lsn GetResendLimit() const {
+    return has_ended || delivered_lsn == Lsn() ? Lsn::GetMax() : delivered_lsn;
+  }
+
+  uint64_t id = 0;
+  Lsn delivered_lsn;
+  bool has_ended = false;
 };
 
 // Carries all of one node's chunks, and its acknowledgements. It reconnects until Stop.
@@ -61,12 +75,14 @@ class AppendStream {
                const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                RelayGroup& relay_group, Owner& owner);
 
-  // These four only on the stream's loop.
+  // These five only on the stream's loop.
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
   // Replaces the queue with the missing chunks.
   void Resend();
+  // Replaces any that has not been sent yet.
+  void SendControl(const pb::DistributionControl& control);
   void Stop();
 
   // These are thread-safe.
@@ -76,6 +92,9 @@ class AppendStream {
   }
   // When the owner last finished handling a reply.
   [[nodiscard]] TimePoint GetReplyTime() const { return reply_time_.load(std::memory_order_relaxed); }
+  // When the last frame that the node has answered was sent.
+  [[nodiscard]] TimePoint GetAnsweredFrameTime() const { return answered_frame_time_; }
+  [[nodiscard]] SubscriptionReport GetSubscriptionReport() const;
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -93,6 +112,8 @@ class AppendStream {
   void SendFrames(Channel& channel);
   void QueueFrame(Channel& channel);
   void QueueTargetsFrame(Channel& channel);
+  void QueueControlFrame(Channel& channel);
+  void UpdateSubscriptionReport();
   void DiscardQueue();
   void StartSilenceTimer();
   void MarkReachable();
@@ -138,7 +159,11 @@ class AppendStream {
   // When a connection's first reply last failed to show that the node is verified (I6).
   TimePoint restart_time_ = TimePoint::min();
   pb::AppendReply reply_;
+  std::optional<pb::DistributionControl> unsent_control_;
 
+  mutable std::mutex report_mutex_;
+  SubscriptionReport report_;
+  std::atomic<TimePoint> answered_frame_time_ = TimePoint::min();
   std::atomic<TimePoint> reply_time_ = TimePoint::min();
   std::atomic<TimePoint> silent_since_;
   std::atomic<bool> is_relayed_ = false;

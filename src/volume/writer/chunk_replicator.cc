@@ -73,8 +73,12 @@ void ChunkReplicator::ResendIfStuck() {
   }
   RecordProbe("volume.resend");
   last_resend_time_ = now;
+  std::vector<Lsn> resend_limits;
+  for (const auto& stream : streams_) {
+    resend_limits.push_back(stream == nullptr ? Lsn() : stream->GetSubscriptionReport().GetResendLimit());
+  }
   // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes.
-  for (const size_t index : tracker_.ListLaggingNodes()) {
+  for (const size_t index : tracker_.ListLaggingNodes(resend_limits)) {
     streams_[index]->GetLoop().Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/injected_bug.h"
+#include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 
 namespace hexad::volume {
@@ -63,10 +64,16 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
   const std::vector<EventLoop*>& loops = context_.state.topology.GetNetworkLoops();
   std::vector<std::vector<Delivery>> deliveries(loops.size());
   size_t message_count = 0;
+  bool has_subscriber = false;
   std::unique_lock lock(dispatch_mutex_);
   for (const ChunkRange& location : batch->chunks) {
     for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
       auto& [node, stream, dispatched_lsn] = destinations_[node_index];
+      if (selector_.GetDeliveredLsn(node_index)) {
+        dispatched_lsn = batch->end;
+        has_subscriber = true;
+        continue;
+      }
       deliveries[node->loop_index].push_back({stream, batch->GetChunk(location)});
       if (std::exchange(dispatched_lsn, batch->end) != batch->end &&
           (!stream->IsRelayed() || std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
@@ -74,6 +81,7 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
       }
     }
   }
+  if (has_subscriber) RetainBatch(batch);
   lock.unlock();
   for (size_t index = 0; index < loops.size(); ++index) {
     if (deliveries[index].empty()) continue;
@@ -84,6 +92,53 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
   return message_count;
 }
 
+void DataReplicator::RetainBatch(const BatchPointer& batch) {
+  while (retained_bytes_ > context_.state.options.max_undurable_bytes) DropRetainedBatch();
+  retained_batches_.push_back(batch);
+  retained_bytes_ += batch->encoded_chunks.size();
+}
+
+void DataReplicator::DropRetainedBatch() {
+  retained_bytes_ -= retained_batches_.front()->encoded_chunks.size();
+  retained_batches_.pop_front();
+}
+
+void DataReplicator::SelectDistributors(std::span<const Node* const> candidates) {
+  const std::scoped_lock lock(dispatch_mutex_);
+  selector_.BeginPass(candidates);
+  std::vector<Lsn> takeover_lsns;
+  Lsn min_delivered_lsn = Lsn::GetMax();
+  for (const auto& [node, stream, dispatched_lsn] : destinations_) {
+    if (stream == nullptr) continue;
+    if (const std::optional<Lsn> takeover_lsn = selector_.UpdateNode(*node, *stream, dispatched_lsn)) {
+      RecordProbe("volume.distribution_takeover");
+      takeover_lsns.resize(destinations_.size(), Lsn::GetMax());
+      takeover_lsns[node->index] = *takeover_lsn;
+    }
+    const Lsn delivered_lsn = selector_.GetDeliveredLsn(node->index).value_or(dispatched_lsn);
+    if (delivered_lsn < dispatched_lsn) min_delivered_lsn = std::min(min_delivered_lsn, delivered_lsn);
+  }
+  if (!takeover_lsns.empty()) SendRetainedChunks(takeover_lsns);
+  while (!retained_batches_.empty() && retained_batches_.front()->end <= min_delivered_lsn) DropRetainedBatch();
+}
+
+void DataReplicator::SendRetainedChunks(std::span<const Lsn> after_lsns) {
+  std::map<size_t, std::vector<std::string_view>> chunks_by_node;
+  for (const BatchPointer& batch : retained_batches_) {
+    for (const ChunkRange& location : batch->chunks) {
+      for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
+        if (batch->end > after_lsns[node_index]) chunks_by_node[node_index].push_back(batch->GetChunk(location));
+      }
+    }
+  }
+  for (auto& [node_index, chunks] : chunks_by_node) {
+    AppendStream& stream = *destinations_[node_index].stream;
+    stream.GetLoop().Post([&stream, chunks = std::move(chunks), batches = retained_batches_] {
+      for (const std::string_view chunk : chunks) stream.QueueChunk(chunk);
+    });
+  }
+}
+
 void DataReplicator::SetSiteDown(bool is_site_down) {
   std::unique_lock lock(mutex_);
   tracker_.SetReadableSiteCount(is_site_down || IsBugInjected("readable_in_one_site") ? 1 : 2);
@@ -92,7 +147,8 @@ void DataReplicator::SetSiteDown(bool is_site_down) {
 
 std::optional<Lsn> DataReplicator::CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) {
   const std::scoped_lock lock(mutex_);
-  return tracker_.CollectMissingChunks(node, after_lsn, context_.state.options.max_queue_bytes / 2 + 1, output);
+  return tracker_.CollectMissingChunks(node, after_lsn, context_.state.options.max_queue_bytes / 2 + 1, output,
+                                       FindStream(node)->GetSubscriptionReport().GetResendLimit());
 }
 
 MemberSet DataReplicator::GetMembersAt(const Route& route, Lsn lsn) const {

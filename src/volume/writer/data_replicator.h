@@ -4,10 +4,12 @@
 #include <span>
 
 #include "volume/writer/chunk_replicator.h"
+#include "volume/writer/distributor_selector.h"
 
 namespace hexad::volume {
 
-// Sends each chunk to every member of its data segment, through relays in a large cluster.
+// Sends each chunk to every member of its data segment, through relays in a large cluster, unless the member gets
+// it from a log node.
 class DataReplicator final : public ChunkReplicator {
  public:
   // `segment_lsns` has the end of each segment's last chunk at the cut.
@@ -16,6 +18,8 @@ class DataReplicator final : public ChunkReplicator {
   // Adopts the topology's new nodes and the given routes. Calls never overlap, and the first passes every route.
   void AdoptRoutes(std::span<const RoutePointer> routes);
   size_t SendBatch(const BatchPointer& batch) override;
+  // Call periodically, to let the nodes get their chunks from `candidates` (DistributorSelector).
+  void SelectDistributors(std::span<const Node* const> candidates);
   // A readable chunk is in two sites, so that it survives the writer's, unless a site is down already. Requires
   // Callbacks::handle_readable_batch.
   void SetSiteDown(bool is_site_down);
@@ -34,6 +38,11 @@ class DataReplicator final : public ChunkReplicator {
     Lsn dispatched_lsn;
   };
 
+  // These need `dispatch_mutex_`.
+  void RetainBatch(const BatchPointer& batch);
+  void DropRetainedBatch();
+  // Sends each node its retained chunks above its LSN, by Node::index.
+  void SendRetainedChunks(std::span<const Lsn> after_lsns);
   // Needs both mutexes.
   void AddDestinations(std::span<const RoutePointer> routes);
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
@@ -48,6 +57,10 @@ class DataReplicator final : public ChunkReplicator {
   // Both are indexed by Node::relay_group_index. The second has the end of the last batch with a chunk for the group.
   std::deque<RelayGroup> relay_groups_;
   std::vector<Lsn> relayed_lsns_;
+  DistributorSelector selector_{context_.state.options};
+  // Those that a distributor may not have delivered yet, even if they are complete. So a takeover leaves no hole.
+  std::deque<BatchPointer> retained_batches_;
+  size_t retained_bytes_ = 0;
 };
 
 }  // namespace hexad::volume

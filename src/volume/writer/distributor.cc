@@ -31,8 +31,9 @@ ChunkReplicator::Callbacks Distributor::GetReplicatorCallbacks() {
           .handle_complete_batch = [this](const BatchPointer& batch) { HandleCompleteBatch(*batch); }};
 }
 
-void Distributor::Start(DataReplicator& replicator) {
-  Spawn(state_.distribution_loop, [this, &replicator] { Run(replicator); });
+void Distributor::Start(DataReplicator& replicator, std::function<void(Lsn)> handle_dispatch) {
+  Spawn(state_.distribution_loop,
+        [this, &replicator, handle_dispatch = std::move(handle_dispatch)] { Run(replicator, handle_dispatch); });
 }
 
 void Distributor::AddLogBatch(const BatchPointer& batch) {
@@ -42,7 +43,7 @@ void Distributor::AddLogBatch(const BatchPointer& batch) {
   batch_queued_.Notify();
 }
 
-void Distributor::Run(DataReplicator& replicator) {
+void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>& handle_dispatch) {
   DistributionBatchBuilder builder;
   std::string buffer;
   LogBatch log_batch;
@@ -68,6 +69,7 @@ void Distributor::Run(DataReplicator& replicator) {
         Batch{.end = log_batch.end, .ends_transaction = log_batch.EndsTransaction(), .append_time = append_time});
     builder.FinishBatch(batch->encoded_chunks, batch->chunks);
     replicator.SendBatch(batch);
+    handle_dispatch(batch->end);
   }
 }
 

@@ -21,8 +21,8 @@ class Distributor {
 
   // Those of the replicator that Start gets.
   ChunkReplicator::Callbacks GetReplicatorCallbacks();
-  // `replicator` has adopted every segment.
-  void Start(DataReplicator& replicator);
+  // `replicator` has adopted every segment. `handle_dispatch` gets the end of each batch that it has been given.
+  void Start(DataReplicator& replicator, std::function<void(Lsn)> handle_dispatch);
   // In order. The batch has a write quorum of the log segment, or a published cut keeps it.
   void AddLogBatch(const BatchPointer& batch);
 
@@ -30,7 +30,7 @@ class Distributor {
   [[nodiscard]] Lsn GetDurableLsn() const { return durable_lsn_; }
 
  private:
-  [[noreturn]] void Run(DataReplicator& replicator);
+  [[noreturn]] void Run(DataReplicator& replicator, const std::function<void(Lsn)>& handle_dispatch);
   void HandleReadableBatch(const Batch& batch);
   void HandleCompleteBatch(const Batch& batch);
 

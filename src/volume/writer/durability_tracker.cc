@@ -230,16 +230,19 @@ MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
   return ~GetMembersAt(segments_[GetIndex(segment)], Lsn());
 }
 
-std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
+std::set<size_t> DurabilityTracker::ListLaggingNodes(std::span<const Lsn> resend_limits) const {
   std::set<size_t> node_indexes;
   for (const Segment& segment : segments_) {
     if (segment.pending.empty()) continue;
-    const Lsn end = segment.pending.back().end;
     for (size_t index = 0; index < segment.counted.size(); ++index) {
       const Acknowledgement& counted = segment.counted[index];
       const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
-      if ((deferred == segment.deferred.end() ? counted : *deferred).scl < end) {
-        node_indexes.insert(segment.route->nodes[index]->index);
+      const Lsn scl = (deferred == segment.deferred.end() ? counted : *deferred).scl;
+      const auto* missing = std::ranges::upper_bound(segment.pending, scl, {}, &PendingChunk::end);
+      const size_t node_index = counted.node->index;
+      if (missing != segment.pending.end() &&
+          (node_index >= resend_limits.size() || missing->end <= resend_limits[node_index])) {
+        node_indexes.insert(node_index);
       }
     }
   }
@@ -247,10 +250,10 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes() const {
 }
 
 std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes,
-                                                           std::string& output) const {
+                                                           std::string& output, Lsn last_lsn) const {
   const auto get_end = [](const PendingBatch& pending) { return pending.batch->end; };
-  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end); pending != batches_.end();
-       ++pending) {
+  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end);
+       pending != batches_.end() && get_end(*pending) <= last_lsn; ++pending) {
     if (output.size() >= max_bytes) return after_lsn;
     const Batch& batch = *pending->batch;
     for (const ChunkRange& chunk : batch.chunks) {

@@ -77,11 +77,14 @@ class DurabilityTracker {
   // The members that have reported an unknown SCL.
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
-  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index.
-  [[nodiscard]] std::set<size_t> ListLaggingNodes() const;
+  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. If `resend_limits` has a
+  // node's index, only the chunks up to that LSN count for it.
+  [[nodiscard]] std::set<size_t> ListLaggingNodes(std::span<const Lsn> resend_limits = {}) const;
   // Appends, in LSN order, the chunks of untaken batches above `after_lsn` that `node` should hold and has not
-  // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue.
-  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output) const;
+  // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue. It
+  // omits the batches above `last_lsn`.
+  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output,
+                                          Lsn last_lsn = Lsn::GetMax()) const;
   // The SCL that counts for the copy on `node`, or Lsn().
   [[nodiscard]] Lsn GetAcknowledgedLsn(SegmentId segment, const Node& node) const;
 

@@ -11,6 +11,8 @@ namespace {
 
 // How often within `spare_delay` the progress of pending batches is checked.
 constexpr int kProgressCheckCount = 4;
+// After a pause of this many `spare_delay`, every spare is fed: both primaries of two sites may have stalled.
+constexpr int kLongPauseDelayCount = 5;
 
 }  // namespace
 
@@ -51,6 +53,27 @@ size_t LogReplicator::SendBatch(const BatchPointer& batch) {
   return message_count;
 }
 
+void LogReplicator::ReleaseBatches(Lsn lsn) {
+  if (!context_.state.options.uses_distributors) return;
+  loop_.Post([this, lsn] {
+    pb::DistributionControl control;
+    control.set_released_lsn(lsn.GetValue());
+    const std::unique_lock lock = LockWithSpinning(mutex_);
+    for (const Member& member : members_) {
+      if (member.is_primary) member.stream->SendControl(control);
+    }
+  });
+}
+
+std::vector<const Node*> LogReplicator::ListPrimaries() const {
+  std::vector<const Node*> nodes;
+  const std::scoped_lock lock(mutex_);
+  for (const Member& member : members_) {
+    if (member.is_primary) nodes.push_back(member.node);
+  }
+  return nodes;
+}
+
 void LogReplicator::RunSelection() {
   const VolumeOptions& options = context_.state.options;
   while (true) {
@@ -87,15 +110,42 @@ bool LogReplicator::SelectPrimaries() {
   return std::ranges::all_of(members_, count_primaries);
 }
 
+// If the writer's link is congested, all primaries are slow alike, and feeding the spares would add to the cause.
+void LogReplicator::DetectStalledPrimaries(TimePoint now, bool is_paused) {
+  const auto get_scl = [this](const Member& member) { return tracker_.GetAcknowledgedLsn(kLogSegment, *member.node); };
+  for (Member& member : members_) {
+    if (member.is_primary && get_scl(member) < member.peer_lsn) {
+      member.is_stalled |= is_paused && now - member.peer_time >= context_.state.options.spare_delay;
+      continue;
+    }
+    member.is_stalled = false;
+    member.peer_lsn = Lsn();
+    member.peer_time = now;
+    for (const Member& peer : members_) {
+      if (member.is_primary && peer.is_primary && peer.node->site == member.node->site) {
+        member.peer_lsn = std::max(member.peer_lsn, get_scl(peer));
+      }
+    }
+  }
+}
+
 void LogReplicator::SelectFedMembers(TimePoint now) {
   const VolumeOptions& options = context_.state.options;
-  const bool is_paused = oldest_pending_lsn_ != Lsn() && now - oldest_pending_time_ >= options.spare_delay;
-  if (!SelectPrimaries() || is_paused) spare_end_time_ = now + options.spare_duration;
+  const Duration pause = oldest_pending_lsn_ == Lsn() ? 0ns : now - oldest_pending_time_;
+  const bool needs_all_spares = !SelectPrimaries() || pause >= kLongPauseDelayCount * options.spare_delay;
+  DetectStalledPrimaries(now, pause >= options.spare_delay);
   const MemberSet voters = route_->rule.GetVoters();
   const bool is_joint = route_->rule.IsNextWriteQuorum(voters);
   for (size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
-    const bool is_fed = member.is_primary || now < spare_end_time_ || is_joint || (voters & GetMemberBit(index)) == 0;
+    const auto is_stalled_peer = [&](const Member& peer) {
+      return peer.is_stalled && peer.node->site == member.node->site;
+    };
+    if (needs_all_spares || std::ranges::any_of(members_, is_stalled_peer)) {
+      member.feed_end_time = now + options.spare_duration;
+    }
+    const bool is_fed =
+        member.is_primary || now < member.feed_end_time || is_joint || (voters & GetMemberBit(index)) == 0;
     if (std::exchange(member.is_fed, is_fed) == is_fed) continue;
     RecordProbe(is_fed ? "volume.log_feed_started" : "volume.log_feed_stopped");
     member.stream->Resend();

@@ -7,8 +7,8 @@
 
 namespace hexad::volume {
 
-// Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down or commits
-// pause. That decision needs neither etcd nor a controller.
+// Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down, or commits
+// pause while a voter of its site lags. That decision needs neither etcd nor a controller.
 class LogReplicator final : public ChunkReplicator {
  public:
   // The streams run on `loop`, and so must SendBatch. `kept_batches` are those above VDL, up to `log_end_lsn`.
@@ -18,6 +18,9 @@ class LogReplicator final : public ChunkReplicator {
   // Calls never overlap.
   void AdoptLogRoute(const RoutePointer& route);
   size_t SendBatch(const BatchPointer& batch) override;
+  // Lets the primaries distribute the batches up to `lsn`. Each has a write quorum, and the data replicator has it.
+  void ReleaseBatches(Lsn lsn);
+  [[nodiscard]] std::vector<const Node*> ListPrimaries() const;
 
  private:
   struct Member {
@@ -26,6 +29,13 @@ class LogReplicator final : public ChunkReplicator {
     // One of the two voters of its site that always get the log.
     bool is_primary = false;
     bool is_fed = false;
+    // Another member of its site had acknowledged this LSN at this time.
+    Lsn peer_lsn;
+    TimePoint peer_time;
+    // Commits have paused while it had long lacked `peer_lsn`, and it still does.
+    bool is_stalled = false;
+    // As a spare, it is fed until then.
+    TimePoint feed_end_time = TimePoint::min();
   };
 
   // Returns after StopStreams.
@@ -33,6 +43,7 @@ class LogReplicator final : public ChunkReplicator {
   // These need `mutex_`.
   // Returns false if a site has no voter that answers.
   bool SelectPrimaries();
+  void DetectStalledPrimaries(TimePoint now, bool is_paused);
   void SelectFedMembers(TimePoint now);
   void DropDistributedBatches();
 
@@ -52,7 +63,6 @@ class LogReplicator final : public ChunkReplicator {
   // The oldest pending batch, and since when it has been that. Lsn() while none is pending.
   Lsn oldest_pending_lsn_;
   TimePoint oldest_pending_time_;
-  TimePoint spare_end_time_ = TimePoint::min();
 };
 
 }  // namespace hexad::volume

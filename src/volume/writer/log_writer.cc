@@ -47,7 +47,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
     admission_.CompleteBatches(WriteAdmission::kReadable, state.tail_index.GetReadableLsn(state.commit_lsn.GetLsn()));
   }
   AdoptRoutes(std::move(routes));
-  if (distributor_ != nullptr) distributor_->Start(data_);
+  if (distributor_ != nullptr) distributor_->Start(data_, [this](Lsn end) { log_->ReleaseBatches(end); });
   Spawn(*sealer_loop, [this] { RunSealer(); });
 }
 
@@ -159,6 +159,7 @@ Availability LogWriter::MonitorNodes(Duration period) {
   health_changed_.Wait(GetTime() + period);
   const TimePoint now = GetTime();
   if (needs_intact_time_.exchange(false)) intact_time_ = std::max(intact_time_.load(), data_.FindIntactTime());
+  if (log_ != nullptr && state_.options.uses_distributors) data_.SelectDistributors(log_->ListPrimaries());
   ReplicationState replication;
   for (ChunkReplicator* replicator : replicators_) {
     replicator->ResendIfStuck();

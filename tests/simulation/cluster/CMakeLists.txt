@@ -40,6 +40,7 @@ hexad_add_test(simulated_cluster_test
           failover_progress_test.cc
           repair_progress_test.cc
           repeated_restore_test.cc
+          log_distribution_test.cc
           log_only_base_test.cc
           log_path_test.cc
           log_recovery_test.cc

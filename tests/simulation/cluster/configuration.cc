@@ -190,6 +190,8 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.mark_interval = random.DrawChoice<Duration>({2ms, 50ms, 50ms, 200ms});
   volume.max_undistributed_bytes = random.DrawChoice({32 * kKiB, 2048 * kKiB});
   if (random.DrawBoolean()) DrawDeltaOptions(random, configuration.storage);
+  volume.uses_distributors = random.DrawBoolean(0.8);
+  volume.max_distribution_lag = random.DrawChoice<Duration>({5ms, 200ms, 200ms});
   return configuration;
 }
 

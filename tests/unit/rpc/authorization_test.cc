@@ -4,6 +4,7 @@
 #include <set>
 
 #include "controller/controller.pb.h"
+#include "protocol/distribution.pb.h"
 #include "protocol/proxy.pb.h"
 #include "protocol/server.pb.h"
 #include "rpc/rpc_client.h"
@@ -23,7 +24,8 @@ class AuthorizationTest : public RuntimeTest {
     AcceptCalls<pb::FenceRequest, pb::EnterEpochRequest, pb::ReadPageRequest, pb::ReadTailRequest,
                 pb::ReadChainPointsRequest, pb::NodeStatusRequest, pb::CompareCopiesRequest, pb::FetchPagesRequest,
                 pb::FetchPageVersionRequest, pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest,
-                pb::OpenProxyLink, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
+                pb::OpenProxyLink, pb::OpenChunkStream, pb::VerifyRequest, pb::ClusterStatusRequest,
+                pb::ReplaceCopyRequest>();
     server_.HandleStreams<pb::OpenAppendStream>([](const pb::OpenAppendStream&, Channel&) { return absl::OkStatus(); });
     server_.HandleStreams<pb::OpenRelay>([](const pb::OpenRelay& request, Channel& channel) -> absl::Status {
       while (true) {
@@ -86,6 +88,7 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::ReadTailRequest()), (Kinds{kStorage, kServer}));
   EXPECT_EQ(list_permitted_kinds(pb::ReadChainPointsRequest()), Kinds{kServer});
   EXPECT_EQ(list_permitted_kinds(pb::CompareCopiesRequest()), Kinds{kStorage});
+  EXPECT_EQ(list_permitted_kinds(pb::OpenChunkStream()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPagesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPageVersionRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::ServerStatusRequest()), (Kinds{kController, kServer, kOperator}));
@@ -122,6 +125,25 @@ TEST_F(AuthorizationTest, RelayAppendsOnlyWhatAServerHasDelegatedToIt) {
   EXPECT_FALSE(CanAppend(relay, DelegateAppendStream(foreign_writer, request, "relay", "destination")));
   delegated.mutable_volume_epoch()->set_epoch(8);
   EXPECT_FALSE(CanAppend(relay, delegated));
+}
+
+TEST_F(AuthorizationTest, PeerIsANodeOnlyWithThatNameAndKind) {
+  const ReservedPort server_port;
+  SystemEnvironment& server_process = CreateProcess("destination", kServer);
+  RpcServer& other_server = *new RpcServer(server_);
+  server_process.RunFiber(
+      [&] { ASSERT_THAT(other_server.Listen(server_process.GetNetwork(), server_port.GetAddress()), IsOk()); });
+  SystemEnvironment& client = CreateProcess("client", kServer);
+  client.RunFiber([&] {
+    const auto check_peer = [&](const ReservedPort& port, std::string_view name) {
+      const auto channel =
+          GetValue(OpenStream(client.GetNetwork(), port.GetAddress(), pb::OpenRelay(), GetTestDeadline()));
+      return CheckPeerIsNode(client.GetNetwork(), *channel, name).code();
+    };
+    EXPECT_EQ(check_peer(port_, "destination"), absl::StatusCode::kOk);
+    EXPECT_EQ(check_peer(port_, "other"), absl::StatusCode::kPermissionDenied);
+    EXPECT_EQ(check_peer(server_port, "destination"), absl::StatusCode::kPermissionDenied);
+  });
 }
 
 TEST_F(AuthorizationTest, RevocationAppliesToOpenConnectionsAndNotToLaterCertificates) {

@@ -1,0 +1,174 @@
+#include "storage/service/log_distributor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/chunk_stream.h"
+#include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
+#include "runtime/probe.h"
+
+namespace hexad::storage {
+namespace {
+
+// Bounds both the log batches that wait to be decoded, and the batches that wait for the slowest subscriber.
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr size_t kTargetFrameBytes = size_t{1} << 20;
+
+}  // namespace
+
+void LogDistributor::AddHandlers(RpcServer& server) {
+  server.HandleStreams<pb::OpenChunkStream>([this](const pb::OpenChunkStream& request, Channel& channel) {
+    if (request.epoch() != epochs_.GetEpoch()) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "the request is for epoch {}, but the node is in epoch {}", request.epoch(), epochs_.GetEpoch());
+    }
+    absl::Status status;
+    ++stream_count_;
+    RunOnLoop(loop_, [&] { status = ServeSubscriber(request, channel); });
+    --stream_count_;
+    return status;
+  });
+}
+
+void LogDistributor::AddLogBatches(std::string_view chunks) {
+  // The next log batch reveals the gap.
+  if (stream_count_ == 0 || chunks.empty() || posted_bytes_ > kMaxQueuedBytes) return;
+  posted_bytes_ += chunks.size();
+  loop_.Post([this, epoch = epochs_.GetEpoch(), chunks = std::string(chunks)] {
+    posted_bytes_ -= chunks.size();
+    if (!EnterEpoch(epoch) || subscribers_.empty()) return;
+    if (const absl::Status status = BuildBatches(chunks); !status.ok()) {
+      RecordProbe("storage.distributor_reset");
+      spdlog::info("ending the chunk streams: {}", GetMessage(status));
+      Reset();
+    }
+    PublishBatches();
+  });
+}
+
+void LogDistributor::ReleaseBatches(Lsn released_lsn) {
+  loop_.Post([this, epoch = epochs_.GetEpoch(), released_lsn] {
+    if (!EnterEpoch(epoch)) return;
+    released_lsn_ = std::max(released_lsn_, released_lsn);
+    PublishBatches();
+  });
+}
+
+bool LogDistributor::EnterEpoch(Epoch epoch) {
+  if (epoch > epoch_) {
+    epoch_ = epoch;
+    Reset();
+  }
+  return epoch == epoch_;
+}
+
+void LogDistributor::Reset() {
+  std::ranges::for_each(subscribers_, EndStream);
+  built_lsn_ = published_lsn_ = Lsn();
+  builder_ = DistributionBatchBuilder();
+  unreleased_batches_.clear();
+}
+
+absl::Status LogDistributor::BuildBatches(std::string_view chunks) {
+  while (!chunks.empty()) {
+    HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(chunks));
+    // The writer itself distributes the batches that its recovery has kept, the last of which a cut may close.
+    if (chunk.end.GetEpoch() != epoch_ || chunk.end <= built_lsn_) continue;
+    HEXAD_RETURN_IF_ERROR(DecodeLogBatch(chunk, decode_buffer_, log_batch_));
+    if (built_lsn_ != Lsn()) {
+      if (chunk.previous != built_lsn_) {
+        return MakeError(absl::StatusCode::kDataLoss, "the log batches from LSN {} to {} did not arrive", built_lsn_,
+                         chunk.previous);
+      }
+      HEXAD_RETURN_IF_ERROR(builder_.AddLogBatch(log_batch_));
+      built_lsn_ = chunk.end;
+    }
+    if (!log_batch_.is_marked) continue;
+    built_lsn_ = chunk.end;
+    auto batch = std::make_shared<Batch>(Batch{.end = chunk.end});
+    builder_.FinishBatch(batch->encoded_chunks, batch->chunks);
+    std::ranges::sort(batch->chunks, {}, &ChunkRange::segment);
+    unreleased_batches_.push_back(std::move(batch));
+  }
+  return absl::OkStatus();
+}
+
+void LogDistributor::PublishBatches() {
+  for (; !unreleased_batches_.empty(); unreleased_batches_.pop_front()) {
+    const BatchPointer& batch = unreleased_batches_.front();
+    if (batch->end > released_lsn_ && !IsBugInjected("log_node_distributes_before_release")) return;
+    published_lsn_ = batch->end;
+    for (Subscriber& subscriber : subscribers_) QueueBatch(batch, subscriber);
+  }
+}
+
+absl::Status LogDistributor::ServeSubscriber(const pb::OpenChunkStream& request, Channel& channel) {
+  if (!EnterEpoch(request.epoch())) return absl::FailedPreconditionError("the node has entered a later epoch");
+  const auto subscriber = subscribers_.emplace(subscribers_.end(), channel, request);
+  if (published_lsn_ != Lsn()) QueueBatch(std::make_shared<Batch>(Batch{.end = published_lsn_}), *subscriber);
+  Event receiver_finished;
+  Spawn([&] {
+    for (pb::OpenChunkStream update; channel.ReceiveMessage(update, kNoDeadline).ok();) subscriber->request = update;
+    EndStream(*subscriber);
+    receiver_finished.Notify();
+  });
+  while (!subscriber->has_ended) {
+    if (subscriber->queue.empty()) {
+      subscriber->wakeup.Wait();
+      continue;
+    }
+    QueueFrames(*subscriber);
+    if (!channel.Flush(kNoDeadline).ok()) EndStream(*subscriber);
+  }
+  receiver_finished.Wait();
+  subscribers_.erase(subscriber);
+  if (subscribers_.empty()) Reset();
+  return absl::OkStatus();
+}
+
+void LogDistributor::QueueBatch(const BatchPointer& batch, Subscriber& subscriber) {
+  if (subscriber.has_ended) return;
+  if (subscriber.queued_bytes > kMaxQueuedBytes) return EndStream(subscriber);
+  subscriber.queue.push_back(batch);
+  subscriber.queued_bytes += batch->encoded_chunks.size();
+  subscriber.wakeup.Notify();
+}
+
+// Takes batches from the queue until it is empty, or the channel has a frame's worth.
+void LogDistributor::QueueFrames(Subscriber& subscriber) {
+  Channel& channel = subscriber.channel;
+  // The first frame is sent even without a chunk.
+  std::string* output = subscriber.delivered_lsn == Lsn() ? &channel.BeginFrame() : nullptr;
+  const auto end_frame = [&] {
+    AppendChunkFrameTrailer(subscriber.delivered_lsn, *std::exchange(output, nullptr));
+    channel.EndFrame();
+  };
+  for (; !subscriber.queue.empty() && channel.GetQueuedBytes() < kTargetFrameBytes; subscriber.queue.pop_front()) {
+    const Batch& batch = *subscriber.queue.front();
+    size_t frame_offset = 0;
+    for (const SegmentId segment : subscriber.request.segments()) {
+      const auto chunk = std::ranges::lower_bound(batch.chunks, segment, {}, &ChunkRange::segment);
+      if (chunk == batch.chunks.end() || chunk->segment != segment) continue;
+      if (output != nullptr && channel.GetQueuedBytes() - frame_offset >= kTargetFrameBytes) {
+        end_frame();
+        frame_offset = channel.GetQueuedBytes();
+      }
+      if (output == nullptr) output = &channel.BeginFrame();
+      output->append(batch.encoded_chunks, chunk->offset, chunk->size);
+    }
+    subscriber.delivered_lsn = batch.end;
+    subscriber.queued_bytes -= batch.encoded_chunks.size();
+  }
+  if (output != nullptr) end_frame();
+}
+
+void LogDistributor::EndStream(Subscriber& subscriber) {
+  subscriber.has_ended = true;
+  subscriber.queue.clear();
+  subscriber.channel.Close();
+  subscriber.wakeup.Notify();
+}
+
+}  // namespace hexad::storage

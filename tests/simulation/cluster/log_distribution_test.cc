@@ -1,0 +1,205 @@
+// Distribution by log nodes, and the writer's takeover. Each site has two data nodes, which hold every segment.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "simulation/cluster/page_engine.h"
+#include "simulation/cluster/scripted_scenario.h"
+
+namespace hexad::simulation {
+namespace {
+
+constexpr size_t kCommitBytes = 4000;
+// Six log copies, with the headers and heartbeats.
+constexpr double kMaxCopyCount = 6.3;
+
+class LogDistributionTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  LogDistributionTest() {
+    configuration_.node_counts.fill(2);
+    configuration_.log_nodes_per_site = 3;
+    configuration_.server_count = 0;
+    configuration_.volume.max_undurable_bytes = size_t{1} << 20;
+    configuration_.volume.uses_distributors = true;
+  }
+
+  // `script` starts once every data node has subscribed.
+  void RunTest(const std::function<void()>& script) {
+    scenario_.emplace(GetParam(), configuration_);
+    scenario_->GetSimulator().RunFiber([&](Environment&) {
+      writer_.emplace(*scenario_, "writer", "a");
+      ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 20s));
+      scenario_->GetOperator().RequireRedundancy();
+      segment_count_ = scenario_->ReadVolume().memberships.size();
+      RunCommits(2s);
+      ASSERT_LT(MeasureCopyCount(), kMaxCopyCount);
+      script();
+    });
+  }
+
+  absl::Status CommitRandomPage() {
+    std::string contents(kCommitBytes, '\0');
+    for (char& byte : contents) byte = static_cast<char>(random_.DrawIndex(256));
+    RedoTransaction transaction;
+    PageEngine::AddPage({static_cast<SegmentId>(++commit_count_ % segment_count_), 1}, contents, transaction);
+    return writer_->Commit(transaction, 200ms);
+  }
+
+  void RunCommits(Duration duration) {
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; Sleep(20ms)) {
+      ASSERT_EQ(CommitRandomPage(), absl::OkStatus());
+    }
+  }
+
+  // How often the writer sends each byte of redo, over one second.
+  double MeasureCopyCount() {
+    const uint64_t sent_bytes = FetchWriterStatus().redo_bytes_sent();
+    const size_t commit_count = commit_count_;
+    RunCommits(1s);
+    return static_cast<double>(FetchWriterStatus().redo_bytes_sent() - sent_bytes) /
+           static_cast<double>((commit_count_ - commit_count) * kCommitBytes);
+  }
+
+  [[nodiscard]] Machines ListDataNodes() const { return scenario_->GetMachines({"a0", "a1", "b0", "b1", "c0", "c1"}); }
+
+  // The lowest SCL of any copy of a segment that the test writes.
+  Lsn FetchLowestScl(const Machines& nodes) {
+    Lsn lowest_scl = Lsn::GetMax();
+    for (const Machine* node : nodes) {
+      const pb::NodeStatus status = scenario_->GetOperator().FetchNodeStatus(*node).value();
+      for (const pb::CopyStatus& copy : status.copies()) {
+        if (copy.segment() < segment_count_) lowest_scl = std::min(lowest_scl, Lsn::FromValue(copy.scl()));
+      }
+    }
+    return lowest_scl;
+  }
+
+  // Without a controller's targets, a copy that lacked a chunk would have a hole, and fetch from a peer.
+  void ExpectTakeover(const std::function<void()>& inject_fault) {
+    RunTest([&] {
+      Scenario::CutPower(scenario_->GetControllers());
+      const uint64_t hole_count = GetProbeCount("storage.data_chunk_after_hole");
+      inject_fault();
+      RunCommits(200ms);
+      const Lsn commit_lsn = writer_->GetOldestSnapshot();
+      RunCommits(700ms);
+      EXPECT_GT(GetProbeCount("volume.distribution_takeover"), 0);
+      EXPECT_GE(FetchLowestScl(ListDataNodes()), commit_lsn);
+      EXPECT_GE(FetchWriterStatus().distributed_lsn(), commit_lsn.GetValue());
+      EXPECT_EQ(GetProbeCount("storage.data_chunk_after_hole"), hole_count);
+      RunCommits(4s);
+      EXPECT_LT(MeasureCopyCount(), kMaxCopyCount);
+    });
+  }
+
+  pb::ServerStatus FetchWriterStatus() {
+    return scenario_->GetOperator().FetchServerStatus(writer_->GetMachine()).value();
+  }
+  uint64_t GetProbeCount(const char* name) { return scenario_->GetSimulator().GetProbeCount(name); }
+  // In each site, the first two voters are the distributors.
+  Machine& GetDistributor(const std::string& site) {
+    const pb::Membership membership = ListUsedMemberships(scenario_->ReadVolume()).back();
+    return scenario_->GetMachine(std::ranges::find(membership.voters(), site, &pb::Copy::site)->node());
+  }
+
+  ClusterConfiguration configuration_ = CreateSmallConfiguration();
+  Random random_{GetParam()};
+  std::optional<PageEngine> writer_;
+  std::optional<Scenario> scenario_;
+  size_t segment_count_ = 0;
+  size_t commit_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogDistributionTest, testing::Range<uint64_t>(1, 3));
+
+TEST_P(LogDistributionTest, DistributorIsKilled) {
+  ExpectTakeover([&] { GetDistributor("b").Kill(); });
+}
+
+TEST_P(LogDistributionTest, DistributorStalls) {
+  ExpectTakeover([&] { GetDistributor("b").Pause(); });
+}
+
+TEST_P(LogDistributionTest, DistributorAnswersOnlyTheWriter) {
+  ExpectTakeover([&] { scenario_->SetLinksBlocked({&GetDistributor("b")}, ListDataNodes(), true); });
+}
+
+TEST_P(LogDistributionTest, WriterDistributesWhileNoLogNodeReachesADataNode) {
+  RunTest([&] {
+    scenario_->SetLinksBlocked(scenario_->GetLogNodes(), ListDataNodes(), true);
+    for (int second = 0; second < 5; ++second) {
+      const Lsn commit_lsn = writer_->GetOldestSnapshot();
+      RunCommits(1s);
+      EXPECT_GE(FetchWriterStatus().distributed_lsn(), commit_lsn.GetValue());
+    }
+    EXPECT_GT(MeasureCopyCount(), 11);
+  });
+}
+
+TEST_P(LogDistributionTest, StalledDataNodeInASiteOutageCausesNoResending) {
+  configuration_.volume.extended_silence_timeout = 30s;
+  configuration_.volume.max_undistributed_age = 16s;
+  RunTest([&] {
+    Scenario::CutPower(scenario_->GetControllers());
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    scenario_->GetMachine("b0").Pause();
+    RunCommits(2s);
+    const uint64_t distributed_lsn = FetchWriterStatus().distributed_lsn();
+    EXPECT_LT(MeasureCopyCount(), kMaxCopyCount);
+    EXPECT_EQ(FetchWriterStatus().distributed_lsn(), distributed_lsn);
+    scenario_->GetMachine("b0").Resume();
+  });
+}
+
+TEST_P(LogDistributionTest, MarkWithoutAQuorumIsNotDistributed) {
+  RunTest([&] {
+    Sleep(200ms);
+    const Lsn last_lsn = Lsn::FromValue(FetchWriterStatus().last_lsn());
+    std::ranges::for_each(scenario_->GetMachines({"log-b0", "log-b1", "log-b2", "log-c0", "log-c1", "log-c2"}),
+                          &Machine::Pause);
+    EXPECT_EQ(CommitRandomPage().code(), absl::StatusCode::kDeadlineExceeded);
+    const pb::NodeStatus status = scenario_->GetOperator().FetchNodeStatus(scenario_->GetMachine("a0")).value();
+    for (const pb::CopyStatus& copy : status.copies()) EXPECT_LE(copy.scl(), last_lsn.GetValue());
+  });
+}
+
+TEST_P(LogDistributionTest, NodesSubscribeAgainInTheNextEpoch) {
+  RunTest([&] {
+    writer_->GetMachine().Restart();
+    Sleep(10ms);
+    ASSERT_TRUE(WaitUntil([&] { return writer_->IsPromoted(); }, 10s));
+    const Lsn commit_lsn = writer_->GetOldestSnapshot();
+    RunCommits(2s);
+    EXPECT_LT(MeasureCopyCount(), kMaxCopyCount);
+    EXPECT_GE(FetchLowestScl(ListDataNodes()), commit_lsn);
+  });
+}
+
+TEST_P(LogDistributionTest, SubscriptionsFollowANewSegment) {
+  RunTest([&] {
+    writer_->UseVolume([&](volume::Volume& volume) {
+      volume.RequestSegments(++segment_count_);
+      ASSERT_TRUE(WaitUntil([&] { return volume.GetSegmentCount() >= segment_count_; }, 10s));
+    });
+    Sleep(500ms);
+    const uint64_t takeover_count = GetProbeCount("volume.distribution_takeover");
+    const Lsn commit_lsn = writer_->GetOldestSnapshot();
+    EXPECT_LT(MeasureCopyCount(), kMaxCopyCount);
+    EXPECT_GT(FetchLowestScl(ListDataNodes()), commit_lsn);
+    EXPECT_EQ(GetProbeCount("volume.distribution_takeover"), takeover_count);
+  });
+}
+
+TEST_P(LogDistributionTest, SparesGetNothingWhileEveryLinkIsSlow) {
+  RunTest([&] {
+    NetworkOptions& options = scenario_->GetSimulator().GetNetwork().GetOptions();
+    options.intra_site_latency = {15ms, 16ms};
+    options.inter_site_latency = {20ms, 21ms};
+    const uint64_t feed_count = GetProbeCount("volume.log_feed_started");
+    RunCommits(2s);
+    EXPECT_EQ(GetProbeCount("volume.log_feed_started"), feed_count);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::simulation
