@@ -1,5 +1,7 @@
 #include "protocol/chunk_stream.h"
 
+#include <algorithm>
+
 #include "protocol/encoding.h"
 
 namespace hexad {
@@ -13,10 +15,9 @@ constexpr uint64_t kDistributionTag = UINT64_MAX - 1;
 void AppendChunkFrameTrailer(Lsn delivered_lsn, std::string& output) { AppendFixed(delivered_lsn, output); }
 
 absl::StatusOr<ChunkFrame> ParseChunkFrame(std::string_view payload) {
-  if (payload.size() < sizeof(Lsn)) return absl::InvalidArgumentError("a chunk frame lacks its delivered_lsn");
-  ChunkFrame frame{.chunks = payload.substr(0, payload.size() - sizeof(Lsn))};
+  ChunkFrame frame{.chunks = payload.substr(0, payload.size() - std::min(payload.size(), sizeof(Lsn)))};
   payload.remove_prefix(frame.chunks.size());
-  ConsumeFixed(payload, frame.delivered_lsn);
+  if (!ConsumeFixed(payload, frame.delivered_lsn)) return absl::InvalidArgumentError("a chunk frame is truncated");
   return frame;
 }
 
