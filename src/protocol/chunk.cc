@@ -126,6 +126,8 @@ void EncodeChunk(const Chunk& chunk, std::string& body, bool should_compress, st
         end.GetValue() - chunk.first.GetValue(), compressed_bytes > 0 ? record_bytes : 0, stored.size()}) {
     header_end = WriteVarint(field, header_end);
   }
+  // A seal time follows a log batch, which must not be copied for that.
+  if (output.empty()) output.reserve(2 * sizeof header + stored.size());
   output.append(header, static_cast<size_t>(header_end - header)).append(stored);
   body.clear();
 }

@@ -10,6 +10,7 @@ namespace {
 
 // A larger chunk's buffer is freed. The buffers serve any segment, so in time each would be as large as the largest.
 constexpr size_t kMaxRetainedChunkBytes = size_t{16} << 10;
+constexpr size_t kTypicalChunkHeaderBytes = 24;
 
 }  // namespace
 
@@ -62,7 +63,12 @@ void DistributionBatchBuilder::AddToChunk(OpenChunk& chunk, const RedoRecord& re
 }
 
 void DistributionBatchBuilder::FinishBatch(std::string& encoded_chunks, std::vector<ChunkRange>& chunks) {
-  for (OpenChunk& chunk : std::span(chunks_).first(chunk_indexes_.size())) {
+  const std::span open_chunks = std::span(chunks_).first(chunk_indexes_.size());
+  size_t max_bytes = encoded_chunks.size();
+  for (const OpenChunk& chunk : open_chunks) max_bytes += chunk.builder.GetRecordBytes() + kTypicalChunkHeaderBytes;
+  encoded_chunks.reserve(max_bytes);
+  chunks.reserve(chunks.size() + open_chunks.size());
+  for (OpenChunk& chunk : open_chunks) {
     const size_t offset = encoded_chunks.size();
     const bool is_large = chunk.builder.GetRecordBytes() > kMaxRetainedChunkBytes;
     chunk.builder.FinishChunk(chunk.segment, chunk.previous, last_lsn_, /*should_compress=*/true, encoded_chunks);

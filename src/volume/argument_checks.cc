@@ -47,6 +47,7 @@ absl::Status CheckOptions(const VolumeOptions& options) {
        "max_batch_bytes must be positive and at most half of kMaxChunkRecordBytes"},
       {options.batches_per_round_trip > 0, "batches_per_round_trip must be positive"},
       {options.mark_interval > 0s, "mark_interval must be positive"},
+      {options.data_frame_spacing >= 0s, "data_frame_spacing must not be negative"},
       {options.spare_delay > 0s, "spare_delay must be positive"},
   };
   for (const auto& [is_met, description] : requirements) {

@@ -103,6 +103,8 @@ struct VolumeOptions {
 
   // The options below apply only with the log segment. The data segments get its records this often.
   Duration mark_interval = 50ms;
+  // A data node gets one frame in this times the number of nodes, and at least one in `heartbeat_period`.
+  Duration data_frame_spacing = 300us;
   // `max_undurable_bytes` then counts the redo that is not on two copies. Writes also wait while this much redo lacks a
   // quorum of its data segment, or any has lacked one for this long.
   size_t max_undistributed_bytes = size_t{1} << 30;

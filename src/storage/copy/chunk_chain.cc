@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace hexad::storage {
+namespace {
+
+constexpr size_t kSearchGrowthFactor = 8;
+
+}  // namespace
 
 std::optional<Lsn> ChunkChain::GetHoleEnd() const {
   return detached_.empty() ? std::nullopt : std::optional(detached_.begin()->first);
@@ -92,8 +97,15 @@ void ChunkChain::RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> sh
 }
 
 size_t ChunkChain::CountChunksUpTo(Lsn lsn) const {
+  if (lsn <= start_.lsn) return 0;
   if (lsn >= GetTail()) return links_.size();
-  return std::ranges::upper_bound(links_, lsn, {}, [](const Link& link) { return link.chunk.end; }) - links_.begin();
+  // The read points are near the tail, and each step of a search among all links would be a cache miss.
+  size_t distance = 1;
+  while (distance < links_.size() && links_[links_.size() - 1 - distance].chunk.end > lsn)
+    distance *= kSearchGrowthFactor;
+  const auto first = links_.end() - static_cast<ptrdiff_t>(std::min(distance, links_.size()));
+  return std::ranges::upper_bound(first, links_.end(), lsn, {}, [](const Link& link) { return link.chunk.end; }) -
+         links_.begin();
 }
 
 uint64_t ChunkChain::GetRedoBytes(Lsn after, Lsn last) const {

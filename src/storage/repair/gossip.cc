@@ -21,8 +21,9 @@ constexpr size_t kTrimPeriodCount = 16;
 // are this many times rarer.
 constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
-// They are also that rare for this many periods after a controller has listed the copies that lag.
+// For this many periods after a controller has listed the copies that lag, they are rarer still.
 constexpr int kTargetValidityPeriodCount = 3;
+constexpr size_t kTargetSlowdown = 60;
 // A copy that needs only one source connects to one more peer after each such delay.
 constexpr Duration kConnectionHedgeDelay = 25ms;
 // A round that waits for a silent peer notices a new target within this time. A recovery may be waiting for it.
@@ -133,7 +134,7 @@ void Gossip::Start() {
   RepairIncompleteCopies();
   Spawn([this] {
     // The random start spreads the comparisons of nodes that have started together.
-    for (size_t period_count = store_.GetIncarnation() % kIdleSlowdown;; ++period_count) {
+    for (size_t period_count = store_.GetIncarnation() % kTargetSlowdown;; ++period_count) {
       Sleep(options_.gossip_period);
       for (const auto& [segment, copy] : store_.GetCopies()) {
         if (IsIncomplete(*copy)) StartRounds(copy, Lsn());
@@ -142,7 +143,8 @@ void Gossip::Start() {
       // Each comparison is likely to open a connection, whose handshake and buffers would dominate an idle node's cost.
       const bool is_idle = ++idle_period_count_ > std::max(store_.GetCopies().size(), kMinIdlePeriodCount);
       const bool has_targets = GetTime() - kTargetValidityPeriodCount * options_.gossip_period < target_list_time_;
-      if ((!is_idle && !has_targets) || period_count % kIdleSlowdown == 0) Spawn([this] { CompareWithNextPeer(); });
+      const size_t slowdown = has_targets ? kTargetSlowdown : is_idle ? kIdleSlowdown : 1;
+      if (period_count % slowdown == 0) Spawn([this] { CompareWithNextPeer(); });
     }
   });
 }

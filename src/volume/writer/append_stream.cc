@@ -58,7 +58,17 @@ void AppendStream::QueueChunk(std::string_view chunk) {
     DiscardQueue();
     return;
   }
+  const bool was_empty = queue_.empty();
   queue_.append(chunk);
+  if (queue_.size() >= std::min(FrameSchedule::kMaxWaitingBytes, options_.max_queue_bytes / 4)) {
+    queue_send_time_ = TimePoint::min();
+  } else if (was_empty) {
+    const TimePoint now = GetTime();
+    queue_send_time_ = schedule_.GetNextTime(now);
+    if (queue_send_time_ > now) RecordProbe("volume.scheduled_frame");
+  } else {
+    return;
+  }
   if (std::exchange(is_sender_idle_, false)) sender_wakeup_.NotifyOne();
 }
 
@@ -79,6 +89,7 @@ void AppendStream::Stop() {
 void AppendStream::DiscardQueue() {
   std::string().swap(queue_);
   queue_offset_ = 0;
+  queue_send_time_ = TimePoint::min();
   resend_lsn_ = Lsn();
 }
 
@@ -262,9 +273,10 @@ void AppendStream::SendFrames(Channel& channel) {
       heartbeat_time = targets_time_;
     }
     if (resend_lsn_ && queue_.empty()) resend_lsn_ = owner_.CollectMissingChunks(node_, *resend_lsn_, queue_);
-    if (queue_.empty() && GetTime() < heartbeat_time) {
+    const TimePoint send_time = queue_.empty() ? heartbeat_time : std::min(heartbeat_time, queue_send_time_);
+    if (GetTime() < send_time) {
       is_sender_idle_ = true;
-      sender_wakeup_.Wait(heartbeat_time);
+      sender_wakeup_.Wait(send_time);
       is_sender_idle_ = false;
       continue;
     }

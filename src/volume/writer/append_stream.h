@@ -6,6 +6,7 @@
 #include <string>
 
 #include "protocol/append_frame.h"
+#include "protocol/frame_schedule.h"
 #include "protocol/storage.pb.h"
 #include "runtime/synchronization.h"
 #include "volume/topology.h"
@@ -61,7 +62,8 @@ class AppendStream {
                const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                RelayGroup& relay_group, Owner& owner);
 
-  // These four only on the stream's loop.
+  // These five only on the stream's loop.
+  void SetSchedule(FrameSchedule schedule) { schedule_ = schedule; }
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
@@ -127,6 +129,9 @@ class AppendStream {
   // The unsent chunks are queue_[queue_offset_...].
   std::string queue_;
   size_t queue_offset_ = 0;
+  FrameSchedule schedule_;
+  // When the queue is due, unless it is empty.
+  TimePoint queue_send_time_ = TimePoint::min();
   ConditionVariable sender_wakeup_;
   bool is_sender_idle_ = false;
   // When each unanswered frame was sent.

@@ -67,8 +67,8 @@ void ChunkReplicator::ResendIfStuck() {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
   const Batch* oldest = tracker_.GetOldestBatch();
-  if (oldest == nullptr ||
-      now - std::max(oldest->append_time, last_resend_time_) < context_.state.options.heartbeat_period) {
+  if (oldest == nullptr || now - std::max(oldest->append_time + frame_interval_, last_resend_time_) <
+                               context_.state.options.heartbeat_period) {
     return;
   }
   RecordProbe("volume.resend");

@@ -82,6 +82,8 @@ class ChunkReplicator : protected AppendStream::Owner {
   alignas(64) mutable std::mutex mutex_;
   DurabilityTracker tracker_;
   bool is_stopped_ = false;
+  // How long a chunk may wait for its stream's turn.
+  Duration frame_interval_{};
 
  private:
   AppendFrame GetFrameHeader(TimePoint restart_time) override { return context_.get_frame_header(restart_time); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/log_segment.h"
 #include "runtime/injected_bug.h"
 #include "runtime/spin_lock.h"
 
@@ -52,6 +53,19 @@ void DataReplicator::AddDestinations(std::span<const RoutePointer> routes) {
   if (stream_count_ >= options.min_relayed_node_count) std::ranges::for_each(relay_groups_, &RelayGroup::Enable);
   for (const Node* node : new_nodes) {
     destinations_[node->index].stream = &AddStream(*node, node->loop, relay_groups_[node->relay_group_index]);
+  }
+  // Without the log segment, commits wait for these streams.
+  if (!new_nodes.empty() && UsesLogSegment(context_.volume_epoch)) ScheduleStreams();
+}
+
+void DataReplicator::ScheduleStreams() {
+  const VolumeOptions& options = context_.state.options;
+  frame_interval_ = FrameSchedule::ComputeInterval(stream_count_, options.data_frame_spacing, options.heartbeat_period);
+  for (const Destination& destination : destinations_) {
+    if (destination.stream == nullptr) continue;
+    // A relay then gets its group's frames in one message.
+    const FrameSchedule schedule(frame_interval_, destination.node->relay_group_index);
+    destination.node->loop.Post([stream = destination.stream, schedule] { stream->SetSchedule(schedule); });
   }
 }
 

@@ -34,8 +34,9 @@ class DataReplicator final : public ChunkReplicator {
     Lsn dispatched_lsn;
   };
 
-  // Needs both mutexes.
+  // These two need both mutexes.
   void AddDestinations(std::span<const RoutePointer> routes);
+  void ScheduleStreams();
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
 
   // Guards what divides a batch among the nodes, so that acknowledgements do not wait for that. It precedes `mutex_`.

@@ -41,6 +41,7 @@ hexad_add_test(simulated_cluster_test
           repair_progress_test.cc
           repeated_restore_test.cc
           log_only_base_test.cc
+          frame_schedule_test.cc
           log_path_test.cc
           log_recovery_test.cc
           verification_progress_test.cc

@@ -188,6 +188,8 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   if (random.DrawBoolean(0.2)) EnableCellReads(configuration);
   configuration.log_nodes_per_site = random.DrawChoice({0, 0, 0, 3, 3, 4});
   volume.mark_interval = random.DrawChoice<Duration>({2ms, 50ms, 50ms, 200ms});
+  // Derived, so that each seed keeps its other draws.
+  if (volume.relay_groups_per_site == 1) volume.data_frame_spacing = 15ms;
   volume.max_undistributed_bytes = random.DrawChoice({32 * kKiB, 2048 * kKiB});
   if (random.DrawBoolean()) DrawDeltaOptions(random, configuration.storage);
   return configuration;
