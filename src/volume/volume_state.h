@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "volume/metadata_poller.h"
 #include "volume/segment_positions.h"
 #include "volume/tail_index.h"
@@ -23,9 +25,11 @@ struct VolumeState {
   TailIndex tail_index{segment_positions};
   // Only a writer uses it. It exists from the start, so that a promotion needs no new thread.
   EventLoop& rounds_loop = environment.CreateEventLoop("volume-rounds");
-  // Likewise. The first seals and sends log batches, where the bursts of
-  // the data streams do not delay a commit.
-  EventLoop& log_loop = environment.CreateEventLoop("volume-log");
+  // Likewise. These send log batches, each to one site, where the bursts of the data streams do not delay a commit. The
+  // first also seals them.
+  std::array<EventLoop*, 3> log_loops{&environment.CreateEventLoop("volume-log-0"),
+                                      &environment.CreateEventLoop("volume-log-1"),
+                                      &environment.CreateEventLoop("volume-log-2")};
   EventLoop& distribution_loop = environment.CreateEventLoop("distribution");
 };
 

@@ -27,14 +27,20 @@ void LogReplicator::AdoptLogRoute(const RoutePointer& route) {
   for (const Node* node : route->nodes) {
     AppendStream* stream = FindStream(*node);
     const auto earlier = std::ranges::find(earlier_members, node, &Member::node);
-    members_.push_back(earlier != earlier_members.end()
-                           ? *earlier
-                           : Member{node, stream != nullptr ? stream : &AddStream(*node, loop_, relay_group_)});
+    members_.push_back(
+        earlier != earlier_members.end()
+            ? *earlier
+            : Member{node, stream != nullptr ? stream : &AddStream(*node, SelectLoop(*node), relay_group_)});
   }
   AdoptRoute(route);
   if (std::exchange(route_, route) == nullptr) Spawn(loop_, [this] { RunSelection(); });
   selection_due_.Notify();
   AdvanceBatches(std::move(lock));
+}
+
+EventLoop& LogReplicator::SelectLoop(const Node& node) {
+  const auto& loops = context_.state.log_loops;
+  return *site_loops_.try_emplace(node.site, loops[site_loops_.size() % loops.size()]).first->second;
 }
 
 size_t LogReplicator::SendBatch(const BatchPointer& batch) {
@@ -43,10 +49,16 @@ size_t LogReplicator::SendBatch(const BatchPointer& batch) {
   retained_batches_.push_back(batch);
   if (oldest_pending_lsn_ == Lsn()) selection_due_.Notify();
   size_t message_count = 0;
-  for (const Member& member : members_) {
-    if (!member.is_fed) continue;
-    member.stream->QueueChunk(batch->GetChunk(batch->chunks.front()));
-    ++message_count;
+  for (EventLoop* loop : context_.state.log_loops) {
+    absl::InlinedVector<AppendStream*, 3> streams;
+    for (const Member& member : members_) {
+      if (member.is_fed && &member.stream->GetLoop() == loop) streams.push_back(member.stream);
+    }
+    message_count += streams.size();
+    if (streams.empty()) continue;
+    loop->Post([batch, streams = std::move(streams)] {
+      for (AppendStream* stream : streams) stream->QueueChunk(batch->GetChunk(batch->chunks.front()));
+    });
   }
   return message_count;
 }
@@ -98,7 +110,7 @@ void LogReplicator::SelectFedMembers(TimePoint now) {
     const bool is_fed = member.is_primary || now < spare_end_time_ || is_joint || (voters & GetMemberBit(index)) == 0;
     if (std::exchange(member.is_fed, is_fed) == is_fed) continue;
     RecordProbe(is_fed ? "volume.log_feed_started" : "volume.log_feed_stopped");
-    member.stream->Resend();
+    member.stream->GetLoop().Post([stream = member.stream] { stream->Resend(); });
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <span>
 
 #include "volume/writer/chunk_replicator.h"
@@ -11,7 +12,7 @@ namespace hexad::volume {
 // pause. That decision needs neither etcd nor a controller.
 class LogReplicator final : public ChunkReplicator {
  public:
-  // The streams run on `loop`, and so must SendBatch. `kept_batches` are those above VDL, up to `log_end_lsn`.
+  // SendBatch runs on `loop`. `kept_batches` are those above VDL, up to `log_end_lsn`.
   LogReplicator(const Context& context, EventLoop& loop, Lsn log_end_lsn, std::span<const BatchPointer> kept_batches,
                 Callbacks callbacks);
 
@@ -35,6 +36,7 @@ class LogReplicator final : public ChunkReplicator {
   bool SelectPrimaries();
   void SelectFedMembers(TimePoint now);
   void DropDistributedBatches();
+  EventLoop& SelectLoop(const Node& node);
 
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
 
@@ -45,6 +47,8 @@ class LogReplicator final : public ChunkReplicator {
 
   // `mutex_` guards the rest.
   RoutePointer route_;
+  // The loop of each site's streams. One thread cannot encrypt and send every copy of a busy log.
+  std::map<std::string, EventLoop*> site_loops_;
   // One for each member of `route_`.
   std::vector<Member> members_;
   // Those above VDL, which a spare lacks.

@@ -33,7 +33,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
   if (distributor_ == nullptr) {
     encoder_ = std::make_unique<DataBatchEncoder>(log.segment_lsns);
   } else {
-    sealer_loop = &state.log_loop;
+    sealer_loop = state.log_loops.front();
     encoder_ = std::make_unique<LogBatchEncoder>(state.options, log.log_end_lsn, log.segment_lsns);
     log_ = std::make_unique<LogReplicator>(context_, *sealer_loop, log.log_end_lsn, kept_batches, GetCommitCallbacks());
     replicators_.push_back(log_.get());
