@@ -52,6 +52,16 @@ constexpr size_t kMaxReserveBytes = size_t{64} << 20;
 constexpr size_t kReserveDivisor = 8;
 // A node with no redo waits this many further maintenance periods, or until a chunk arrives.
 constexpr int kIdleSlowdown = 20;
+// A busy writer may send a frame only in every second period (protocol/frame_schedule.h).
+constexpr double kMaxFrameGapPeriodCount = 2.5;
+// A node that is far from every limit measures once it has received this much redo, or this fraction of its redo
+// memory, and otherwise in one of this many periods.
+constexpr uint64_t kMaxUnmeasuredBytes = uint64_t{1} << 20;
+constexpr uint64_t kUnmeasuredMemoryDivisor = 64;
+constexpr int kLightLoadSlowdown = 5;
+// That interval is then at most this fraction of `max_redo_age`, and held redo at most this percentage of its limit.
+constexpr int kMinMeasurementsPerRedoAge = 100;
+constexpr uint32_t kMaxLightHeldPercent = 10;
 
 constexpr int kIndexerPollsPerPeriod = 50;
 
@@ -79,18 +89,38 @@ void Materializer::Start() {
 
 void Materializer::RunMaintenance() {
   RedoBlockPool& pool = store_.GetBlockPool();
-  while (true) {
-    MeasureRedoRate();
+  for (int period_count = 1;; period_count = WaitForMeasurement()) {
+    MeasureRedoRate(period_count);
     MeasureBacklog();
     MeasureDiskSpace();
-    pool.AdjustReserve(background_loop_, std::min(kMaxReserveBytes, options_.redo_memory_bytes / kReserveDivisor));
+    for (int count = 0; count < period_count; ++count) {
+      pool.AdjustReserve(background_loop_, std::min(kMaxReserveBytes, options_.redo_memory_bytes / kReserveDivisor));
+    }
     measurement_event_.Notify();
     // These wake-ups would be a large part of an idle node's cost.
     if (is_idle_ && backlog_.total_bytes == 0 && pool.GetPooledBytes() == 0) {
       store_.GetChunkLog().GetNewChunkEvent().Wait(GetTime() + kIdleSlowdown * options_.maintenance_period);
     }
-    Sleep(options_.maintenance_period);
   }
+}
+
+// In a large cluster, a node gets little redo, and measurements in every period would cost more than its frames.
+int Materializer::WaitForMeasurement() {
+  const TimePoint start_time = GetTime();
+  const Duration period = options_.maintenance_period;
+  const DiskSpaceMonitor& space = store_.GetDiskSpace();
+  // An idle node has just been woken by its first chunk, or has waited already.
+  const bool is_load_light = !is_idle_ && space.GetLevel() == pb::SPACE_SUFFICIENT && !space.IsReclaiming() &&
+                             GetHeldPercent() <= kMaxLightHeldPercent && GetPressure() < kUrgentPressure &&
+                             kMinMeasurementsPerRedoAge * kLightLoadSlowdown * period <= options_.max_redo_age;
+  const uint64_t due_bytes =
+      received_redo_bytes_ + std::min(kMaxUnmeasuredBytes, options_.redo_memory_bytes / kUnmeasuredMemoryDivisor);
+  ChunkLog& log = store_.GetChunkLog();
+  while (is_load_light && log.GetReceivedRedoBytes() < due_bytes &&
+         log.GetNewChunkEvent().Wait(start_time + kLightLoadSlowdown * period)) {
+  }
+  SleepUntil(start_time + period);
+  return std::clamp(static_cast<int>((GetTime() - start_time + period / 2) / period), 1, kLightLoadSlowdown);
 }
 
 void Materializer::MeasureBacklog() {
@@ -124,13 +154,13 @@ void Materializer::MeasureDiskSpace() {
   store_.GetManifests().LimitSpareSpace(space.GetSpareWalLimit());
 }
 
-void Materializer::MeasureRedoRate() {
+void Materializer::MeasureRedoRate(int period_count) {
   const uint64_t total_bytes = store_.GetChunkLog().GetReceivedRedoBytes();
-  const double rate =
-      (total_bytes - std::exchange(received_redo_bytes_, total_bytes)) / (options_.maintenance_period / 1.0s);
-  redo_bytes_per_second_ += kRateSmoothing * (rate - redo_bytes_per_second_);
-  is_idle_ = rate == 0;
-  if (!is_idle_) last_redo_time_ = GetTime();
+  const double rate = (total_bytes - std::exchange(received_redo_bytes_, total_bytes)) /
+                      (period_count * options_.maintenance_period / 1.0s);
+  redo_bytes_per_second_ += kRateSmoothing * period_count * (rate - redo_bytes_per_second_);
+  if (rate > 0) last_redo_time_ = GetTime();
+  is_idle_ = GetTime() - last_redo_time_ > kMaxFrameGapPeriodCount * options_.maintenance_period;
 }
 
 void Materializer::UpdatePace() {

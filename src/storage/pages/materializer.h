@@ -64,7 +64,9 @@ class Materializer {
   void RunMaintenance();
   void MeasureBacklog();
   void MeasureDiskSpace();
-  void MeasureRedoRate();
+  // Returns the number of maintenance periods that it has waited.
+  int WaitForMeasurement();
+  void MeasureRedoRate(int period_count);
   [[nodiscard]] double GetPressure() const;
   void UpdatePace();
 
@@ -109,7 +111,7 @@ class Materializer {
   uint64_t received_redo_bytes_ = 0;
   // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
   uint64_t admitted_redo_limit_ = 0;
-  // No redo arrived in the last maintenance period, so there are no commits to yield to.
+  // No redo arrived in the last few maintenance periods, so there are no commits to yield to.
   bool is_idle_ = true;
   TimePoint last_redo_time_ = GetTime();
   // A moving average.
