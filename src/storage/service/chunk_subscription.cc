@@ -45,6 +45,7 @@ bool ChunkSubscription::FillReply(pb::AppendReply& reply) {
 pb::OpenChunkStream ChunkSubscription::BuildRequest() const {
   pb::OpenChunkStream request;
   request.set_epoch(epoch_);
+  *request.mutable_schedule() = control_.schedule();
   for (const auto& [segment, copy] : store_.GetCopies()) request.add_segments(segment);
   return request;
 }

@@ -12,8 +12,9 @@
 namespace hexad::storage {
 namespace {
 
-// Bounds both the log batches that wait to be decoded, and the batches that wait for the slowest subscriber.
-constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+// Of the log batches that wait to be decoded, and of one subscriber's frames.
+constexpr size_t kMaxPostedBytes = size_t{64} << 20;
+constexpr size_t kMaxUnsentBytes = size_t{16} << 20;
 constexpr size_t kTargetFrameBytes = size_t{1} << 20;
 
 }  // namespace
@@ -34,7 +35,7 @@ void LogDistributor::AddHandlers(RpcServer& server) {
 
 void LogDistributor::AddLogBatches(std::string_view chunks) {
   // The next log batch reveals the gap.
-  if (stream_count_ == 0 || chunks.empty() || posted_bytes_ > kMaxQueuedBytes) return;
+  if (stream_count_ == 0 || chunks.empty() || posted_bytes_ > kMaxPostedBytes) return;
   posted_bytes_ += chunks.size();
   loop_.Post([this, epoch = epochs_.GetEpoch(), chunks = std::string(chunks)] {
     posted_bytes_ -= chunks.size();
@@ -87,27 +88,27 @@ absl::Status LogDistributor::BuildBatches(std::string_view chunks) {
     }
     if (!log_batch_.is_marked) continue;
     built_lsn_ = chunk.end;
-    auto batch = std::make_shared<Batch>(Batch{.end = chunk.end});
-    builder_.FinishBatch(batch->encoded_chunks, batch->chunks);
-    std::ranges::sort(batch->chunks, {}, &ChunkRange::segment);
-    unreleased_batches_.push_back(std::move(batch));
+    Batch& batch = unreleased_batches_.emplace_back(chunk.end);
+    builder_.FinishBatch(batch.encoded_chunks, batch.chunks);
+    std::ranges::sort(batch.chunks, {}, &ChunkRange::segment);
   }
   return absl::OkStatus();
 }
 
 void LogDistributor::PublishBatches() {
   for (; !unreleased_batches_.empty(); unreleased_batches_.pop_front()) {
-    const BatchPointer& batch = unreleased_batches_.front();
-    if (batch->end > released_lsn_ && !IsBugInjected("log_node_distributes_before_release")) return;
-    published_lsn_ = batch->end;
+    const Batch& batch = unreleased_batches_.front();
+    if (batch.end > released_lsn_ && !IsBugInjected("log_node_distributes_before_release")) return;
+    published_lsn_ = batch.end;
     for (Subscriber& subscriber : subscribers_) QueueBatch(batch, subscriber);
   }
 }
 
 absl::Status LogDistributor::ServeSubscriber(const pb::OpenChunkStream& request, Channel& channel) {
   if (!EnterEpoch(request.epoch())) return absl::FailedPreconditionError("the node has entered a later epoch");
-  const auto subscriber = subscribers_.emplace(subscribers_.end(), channel, request);
-  if (published_lsn_ != Lsn()) QueueBatch(std::make_shared<Batch>(Batch{.end = published_lsn_}), *subscriber);
+  const FrameSchedule schedule(std::chrono::microseconds(request.schedule().interval_us()), subscription_count_++);
+  const auto subscriber = subscribers_.emplace(subscribers_.end(), channel, request, schedule);
+  if (published_lsn_ != Lsn()) QueueBatch({.end = published_lsn_}, *subscriber);
   Event receiver_finished;
   Spawn([&] {
     for (pb::OpenChunkStream update; channel.ReceiveMessage(update, kNoDeadline).ok();) subscriber->request = update;
@@ -115,11 +116,12 @@ absl::Status LogDistributor::ServeSubscriber(const pb::OpenChunkStream& request,
     receiver_finished.Notify();
   });
   while (!subscriber->has_ended) {
-    if (subscriber->queue.empty()) {
-      subscriber->wakeup.Wait();
+    if (GetTime() < subscriber->send_time) {
+      subscriber->wakeup.Wait(subscriber->send_time);
       continue;
     }
-    QueueFrames(*subscriber);
+    subscriber->send_time = kNoDeadline;
+    QueueFrame(*subscriber);
     if (!channel.Flush(kNoDeadline).ok()) EndStream(*subscriber);
   }
   receiver_finished.Wait();
@@ -128,45 +130,36 @@ absl::Status LogDistributor::ServeSubscriber(const pb::OpenChunkStream& request,
   return absl::OkStatus();
 }
 
-void LogDistributor::QueueBatch(const BatchPointer& batch, Subscriber& subscriber) {
-  if (subscriber.has_ended) return;
-  if (subscriber.queued_bytes > kMaxQueuedBytes) return EndStream(subscriber);
-  subscriber.queue.push_back(batch);
-  subscriber.queued_bytes += batch->encoded_chunks.size();
+void LogDistributor::QueueBatch(const Batch& batch, Subscriber& subscriber) {
+  if (subscriber.has_ended || subscriber.channel.GetQueuedBytes() > kMaxUnsentBytes) return EndStream(subscriber);
+  for (const SegmentId segment : subscriber.request.segments()) {
+    const auto chunk = std::ranges::lower_bound(batch.chunks, segment, {}, &ChunkRange::segment);
+    if (chunk == batch.chunks.end() || chunk->segment != segment) continue;
+    if (subscriber.chunks.size() >= kTargetFrameBytes) QueueFrame(subscriber);
+    subscriber.chunks.append(batch.encoded_chunks, chunk->offset, chunk->size);
+  }
+  // The first frame confirms the subscription, and is sent even without a chunk.
+  const bool is_first = std::exchange(subscriber.delivered_lsn, batch.end) == Lsn();
+  const size_t waiting_bytes = subscriber.channel.GetQueuedBytes() + subscriber.chunks.size();
+  if (is_first || (waiting_bytes > 0 && waiting_bytes >= subscriber.request.schedule().max_waiting_bytes())) {
+    subscriber.send_time = TimePoint::min();
+  } else if (waiting_bytes > 0 && subscriber.send_time == kNoDeadline) {
+    RecordProbe("storage.scheduled_frame");
+    subscriber.send_time = subscriber.schedule.GetNextTime(GetTime());
+  } else {
+    return;
+  }
   subscriber.wakeup.Notify();
 }
 
-// Takes batches from the queue until it is empty, or the channel has a frame's worth.
-void LogDistributor::QueueFrames(Subscriber& subscriber) {
-  Channel& channel = subscriber.channel;
-  // The first frame is sent even without a chunk.
-  std::string* output = subscriber.delivered_lsn == Lsn() ? &channel.BeginFrame() : nullptr;
-  const auto end_frame = [&] {
-    AppendChunkFrameTrailer(subscriber.delivered_lsn, *std::exchange(output, nullptr));
-    channel.EndFrame();
-  };
-  for (; !subscriber.queue.empty() && channel.GetQueuedBytes() < kTargetFrameBytes; subscriber.queue.pop_front()) {
-    const Batch& batch = *subscriber.queue.front();
-    size_t frame_offset = 0;
-    for (const SegmentId segment : subscriber.request.segments()) {
-      const auto chunk = std::ranges::lower_bound(batch.chunks, segment, {}, &ChunkRange::segment);
-      if (chunk == batch.chunks.end() || chunk->segment != segment) continue;
-      if (output != nullptr && channel.GetQueuedBytes() - frame_offset >= kTargetFrameBytes) {
-        end_frame();
-        frame_offset = channel.GetQueuedBytes();
-      }
-      if (output == nullptr) output = &channel.BeginFrame();
-      output->append(batch.encoded_chunks, chunk->offset, chunk->size);
-    }
-    subscriber.delivered_lsn = batch.end;
-    subscriber.queued_bytes -= batch.encoded_chunks.size();
-  }
-  if (output != nullptr) end_frame();
+void LogDistributor::QueueFrame(Subscriber& subscriber) {
+  AppendChunkFrameTrailer(subscriber.delivered_lsn, subscriber.channel.BeginFrame().append(subscriber.chunks));
+  subscriber.channel.EndFrame();
+  subscriber.chunks.clear();
 }
 
 void LogDistributor::EndStream(Subscriber& subscriber) {
   subscriber.has_ended = true;
-  subscriber.queue.clear();
   subscriber.channel.Close();
   subscriber.wakeup.Notify();
 }

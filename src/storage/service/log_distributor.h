@@ -3,12 +3,12 @@
 #include <atomic>
 #include <deque>
 #include <list>
-#include <memory>
 #include <string>
 #include <string_view>
 
 #include "protocol/distribution.pb.h"
 #include "protocol/distribution_batch.h"
+#include "protocol/frame_schedule.h"
 #include "rpc/rpc_server.h"
 #include "storage/copy/epoch_state.h"
 
@@ -35,23 +35,23 @@ class LogDistributor {
     // Sorted by segment.
     std::vector<ChunkRange> chunks;
   };
-  using BatchPointer = std::shared_ptr<const Batch>;
   struct Subscriber {
     Channel& channel;
     pb::OpenChunkStream request;
-    // The end of the last batch that was taken from `queue`.
+    FrameSchedule schedule;
+    // The next frame.
+    std::string chunks;
     Lsn delivered_lsn;
-    std::deque<BatchPointer> queue;
-    // Counts the whole batches, which all subscribers share.
-    size_t queued_bytes = 0;
+    // kNoDeadline while there is nothing to send.
+    TimePoint send_time = kNoDeadline;
     bool has_ended = false;
     Event wakeup;
   };
 
   // The rest is for `loop_`.
   absl::Status ServeSubscriber(const pb::OpenChunkStream& request, Channel& channel);
-  static void QueueBatch(const BatchPointer& batch, Subscriber& subscriber);
-  static void QueueFrames(Subscriber& subscriber);
+  static void QueueBatch(const Batch& batch, Subscriber& subscriber);
+  static void QueueFrame(Subscriber& subscriber);
   static void EndStream(Subscriber& subscriber);
   // Returns false if `epoch` is older than the one that it has entered.
   bool EnterEpoch(Epoch epoch);
@@ -69,6 +69,8 @@ class LogDistributor {
 
   Epoch epoch_ = 0;
   std::list<Subscriber> subscribers_;
+  // Numbers their turns.
+  size_t subscription_count_ = 0;
   // published_lsn_ <= built_lsn_ are ends of log batches, and both are Lsn() after Reset.
   Lsn built_lsn_;
   Lsn published_lsn_;
@@ -77,7 +79,7 @@ class LogDistributor {
   std::string decode_buffer_;
   LogBatch log_batch_;
   // Those above `published_lsn_`. The first after Reset has no chunks, and only tells the subscribers where they start.
-  std::deque<BatchPointer> unreleased_batches_;
+  std::deque<Batch> unreleased_batches_;
 };
 
 }  // namespace hexad::storage

@@ -8,6 +8,7 @@
 
 #include "protocol/append_frame.h"
 #include "protocol/distribution.pb.h"
+#include "protocol/frame_schedule.h"
 #include "protocol/storage.pb.h"
 #include "runtime/synchronization.h"
 #include "volume/topology.h"
@@ -29,6 +30,11 @@ struct NodeHealth {
   pb::SpaceLevel projected_space_level = pb::SPACE_SUFFICIENT;
   pb::SpaceLevel released_space_level = pb::SPACE_SUFFICIENT;
 };
+
+// A node's chunks of this size do not wait for its turn.
+inline size_t GetMaxWaitingBytes(const VolumeOptions& options) {
+  return std::min(FrameSchedule::kMaxWaitingBytes, options.max_queue_bytes / 4);
+}
 
 // The state of a data node's latest subscription, as in pb::AppendReply. It also ends with the connection.
 struct SubscriptionReport {
@@ -75,7 +81,8 @@ class AppendStream {
                const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                RelayGroup& relay_group, Owner& owner);
 
-  // These five only on the stream's loop.
+  // These six only on the stream's loop.
+  void SetSchedule(FrameSchedule schedule) { schedule_ = schedule; }
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
@@ -148,6 +155,9 @@ class AppendStream {
   // The unsent chunks are queue_[queue_offset_...].
   std::string queue_;
   size_t queue_offset_ = 0;
+  FrameSchedule schedule_;
+  // When the queue is due, unless it is empty.
+  TimePoint queue_send_time_ = TimePoint::min();
   ConditionVariable sender_wakeup_;
   bool is_sender_idle_ = false;
   // When each unanswered frame was sent.

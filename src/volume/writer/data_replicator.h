@@ -43,8 +43,9 @@ class DataReplicator final : public ChunkReplicator {
   void DropRetainedBatch();
   // Sends each node its retained chunks above its LSN, by Node::index.
   void SendRetainedChunks(std::span<const Lsn> after_lsns);
-  // Needs both mutexes.
+  // These two need both mutexes.
   void AddDestinations(std::span<const RoutePointer> routes);
+  void ScheduleStreams();
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
 
   // Guards what divides a batch among the nodes, so that acknowledgements do not wait for that. It precedes `mutex_`.

@@ -17,7 +17,8 @@ constexpr int kConfirmationTimeoutCount = 2;
 
 }  // namespace
 
-void DistributorSelector::BeginPass(std::span<const Node* const> candidates) {
+void DistributorSelector::BeginPass(std::span<const Node* const> candidates, Duration frame_interval) {
+  frame_interval_ = frame_interval;
   candidates_.assign(candidates.begin(), candidates.end());
   start_counts_by_site_.clear();
 }
@@ -65,7 +66,7 @@ bool DistributorSelector::DetectFailure(Subscription& subscription, const Append
   // A node that is slow itself also answers the writer late. Taking over would not help it.
   const Duration max_lag =
       subscription.delivered_lsn ? options_.max_distribution_lag : kConfirmationTimeoutCount * options_.silence_timeout;
-  if (answered_frame_time < subscription.awaited_time + max_lag) return false;
+  if (answered_frame_time < subscription.awaited_time + frame_interval_ + max_lag) return false;
   RecordProbe("volume.distributor_lagged");
   return true;
 }
@@ -102,6 +103,8 @@ void DistributorSelector::SetDistributor(const Node* distributor, Subscription& 
     ++subscriber_counts_[distributor->index];
     control.set_distributor_name(distributor->name);
     control.set_distributor_address(distributor->GetClient()->GetAddress());
+    control.mutable_schedule()->set_interval_us(frame_interval_ / 1us);
+    control.mutable_schedule()->set_max_waiting_bytes(GetMaxWaitingBytes(options_));
   }
   stream.GetLoop().Post([&stream, control = std::move(control)] { stream.SendControl(control); });
 }

@@ -16,8 +16,9 @@ class DistributorSelector {
  public:
   explicit DistributorSelector(const VolumeOptions& options) : options_(options) {}
 
-  // Starts a pass over the data nodes. `candidates` are the log nodes that get the log and answer.
-  void BeginPass(std::span<const Node* const> candidates);
+  // Starts a pass over the data nodes. `candidates` are the log nodes that get the log and answer. A chunk may wait
+  // for its turn for `frame_interval`.
+  void BeginPass(std::span<const Node* const> candidates, Duration frame_interval);
   // `dispatched_lsn` is the end of the last batch with a chunk for `node`. If the writer has to take over, returns the
   // LSN above which the node may lack chunks.
   std::optional<Lsn> UpdateNode(const Node& node, AppendStream& stream, Lsn dispatched_lsn);
@@ -61,6 +62,7 @@ class DistributorSelector {
   std::map<size_t, size_t> subscriber_counts_;
   // Of this pass.
   std::vector<const Node*> candidates_;
+  Duration frame_interval_{};
   std::map<std::string, size_t> start_counts_by_site_;
 };
 
