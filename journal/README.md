@@ -33,6 +33,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
 - [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
+- [Distribution by log nodes](decisions/log_distribution.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)

@@ -38,7 +38,7 @@ A node's queue could take every pending chunk at a reconnection while those were
 ## Spares
 
 The design feeds them once a batch has waited 20 ms. A large commit always has such batches in its window, and would cost nine copies instead of six. So the
-trigger is 20 ms without a completion.
+trigger is 20 ms without a completion. [A later change](log_distribution.md#spares) narrowed it.
 
 ## Checks
 
@@ -65,5 +65,4 @@ during the load's warm-up, so those pauses are unmeasured.
 
 ## Not built
 
-- Distribution by log copies. The writer sends each byte twelve times, against six without the log segment.
 - A successor that reads only the log above its own position.

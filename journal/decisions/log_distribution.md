@@ -1,0 +1,35 @@
+# Distribution by log nodes
+
+**Problem.** The writer sent each byte of redo to six log copies and to six data copies, against six without the log segment.
+[On separate machines](log_segment_on_separate_machines.md) that filled its link at about 500,000 row changes/s. [The manual](../../docs/log_segment.md#distribution)
+describes the result.
+
+## Choices
+
+| Question | First design | Built | Why |
+|---|---|---|---|
+| Who has a distributor? | Each copy, by its rank in the site | Each node | One stream, frame and sync for a node instead of two, and frames are what a node pays for. A distributor's failure can then delay both copies of a site, but the other sites hold a quorum, and in an outage one copy would stop VDL too |
+| Who takes over? | The spare, then the other distributor, then the writer | The writer, which later names another | One rule covers a death, a stall, a partition and a missed log batch, and a distributor keeps no history. It costs the writer one more copy of the redo for 1.5 s |
+| Where does a new stream start? | At the newest batch, and gossip fills the holes | At a mark, while the writer still sends | At 600 nodes, one failure would open holes in 4,000 copies, each with TLS handshakes to its peers |
+| What does a distributor read? | Its WAL, before it trims | The frames, as they arrive | Trimming stays independent, and commits share neither the disk nor a thread with it |
+| When may it send? | At the log's PGCL, in every frame | When the writer has built the same batch, and says so | Acknowledgements then never precede their batch in `DurabilityTracker`, whose discarding (I6) assumes that |
+| What is a lag? | 200 ms | The node has answered a frame that was sent 200 ms after the chunk was due, and still lacks the chunk | An overloaded node answers late too. Taking over for all of them would double the writer's bytes just then |
+
+The writer's periodic resending had to learn of subscriptions. It resends to a node whose stream is idle, and a subscriber's always is. While one stalled
+node holds VDL in a site outage, it would have sent every chunk in flight a second time. It now resends only what the node has received and not acknowledged.
+
+The writer still decodes and builds every distribution batch, for the readable LSN and for a takeover.
+
+## Spares
+
+A pause of 20 ms fed all three spares for 10 s. A full link causes such pauses, and nine copies kept it full. A spare now also needs a voter of its site
+that lags the other by 20 ms, and stops 1 s after that one has caught up. Only a pause of 100 ms feeds all: both voters of two sites may have stalled.
+
+## Not built
+
+One log frame for each site, which its receiver forwards. The writer would send 4 copies instead of 7, a replica's included: 190 MB/s instead of 330 at
+750,000 row changes/s (calculated). But each commit would take one more hop and need two whole sites, instead of any four of six nodes.
+
+## Checks
+
+`LogDistributionTest` counts the writer's bytes through each kind of failure, and requires that no copy gets a hole. Four in five random seeds with log nodes use distributors.
