@@ -27,6 +27,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
 - [What a storage node does regardless of the load](decisions/idle_costs.md)
+- [What limits 600 nodes on one machine](decisions/frame_schedule.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)

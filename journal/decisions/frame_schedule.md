@@ -1,0 +1,50 @@
+# What limits 600 nodes on one machine
+
+**Problem.** With the log segment, 600 nodes held 250,000 row changes/s with a p99 of 10 to 20 ms, and reached 36% to 53% of the capacity of 12.
+The machine seemed not to be full, and [the limit was unknown](log_segment_writer.md#measurements).
+
+**Method.** The clusters of `scripts/bench nodes`, on an otherwise idle virtual machine with 32 hardware threads of AMD Zen 3. For 2.5 s of each load,
+`/proc/PID/task/*/schedstat` gave every thread's running and runnable time, and `perf record -a` the functions.
+
+## The profile
+
+| Cores | 250,000/s | At capacity (341,000 to 593,000/s) | 12 nodes without log nodes, at 971,000/s |
+|---|---|---|---|
+| Data nodes: main loops and I/O workers | 9.8 | 10 to 12 | 3.8 |
+| Data nodes: materialization | 0.7 | 1 to 4.5 | 1.9 |
+| Data nodes: TLS handshakes | 0.7 | 0.8 | |
+| etcd | 2.1 | 2.0 | 1.1 |
+| The writer's sessions | 2.5 | 2.5 to 3.4 | 6.8 |
+| The writer's log thread: running + runnable | 0.6 + 0.1 | **0.5 + 0.5 to 0.7 + 0.3** | |
+| Load generator and proxy | 3.0 | 2.6 to 3.7 | 7.2; the generator is the limit |
+
+1. **One thread sealed the log and sent all of its six to nine copies.** At capacity it never slept. It looked half idle because the nodes' wake-ups preempted it.
+   It also saturated with 12 nodes, at 856,000/s.
+2. **A frame costs a node about 0.7 ms,** with 20 chunks or with 40: 600 processes share the caches, and 42% of the time is in the kernel. There were 12,000 frames a second.
+3. **All 600 nodes woke at each mark.** That is over 300 ms of CPU at once, or 10 ms of every core, and commits waited in the same run queues.
+
+## Roofline
+
+At 12 nodes a row change takes 24 µs of CPU in all processes, of which 15 µs in the generator, the proxy and the sessions. So 70% of 970,000/s needs 16 cores
+whatever the number of nodes, and leaves 16 for what follows that number. That was 13 cores, at a rate where the busy machine makes all work about a third slower.
+
+## The changes
+
+| Change | Removes |
+|---|---|
+| The log's streams run on one thread for each site | Cause 1 |
+| `FrameSchedule`: a data stream sends once in 300 µs times the node count, at most 200 ms, at a phase that its relay group gives. 128 KiB go at once | Causes 2 and 3: 3,300 frames a second, evenly spaced |
+| A node that is far from its limits measures its backlog after each MiB of redo, or 1/64 of its memory, and otherwise twice a second | Most of ten passes a second over all copies |
+| Searches in a chunk chain start at its tail | Part of 3% to 4% of the nodes' CPU |
+| A node that a controller tells of its lagging copies compares with a peer once a minute, instead of every 10 s | Five sixths of the gossip's handshakes |
+
+**The schedule's cost.** At 600 nodes VDL follows a commit by up to 230 ms instead of 50. The tail index, the log nodes and a successor hold that much more
+redo: about 11 MB at 750,000/s. No commit, read or replica waits for it.
+
+## Rejected
+
+- **Longer marks** merge more records into each chunk, but keep the burst, and spreading it afterwards doubles the lag.
+- **A lower priority for the data nodes** (nice 19) doubled their runnable time. Capacity was 442,000/s, within the range above.
+- **`GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold`.** On Zen 3, `memmove` took 42% of the log thread, and 19% without `rep movsb`. That saves 0.2 cores on one
+  kind of processor, and must be set before the process starts.
+- **Rarer reads of etcd and rarer polls** would save about two cores, but the revocation limit of 5 s and a standby controller's takeover depend on them.
