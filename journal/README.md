@@ -17,6 +17,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
 - [Delta files and long snapshots](decisions/delta_files.md)
+- [Pinned snapshots](decisions/pinned_snapshots.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)
 - [Freeing a dropped tree](decisions/dropping_a_tree.md)
@@ -27,6 +28,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
 - [What a storage node does regardless of the load](decisions/idle_costs.md)
+- [What limits 600 nodes on one machine](decisions/frame_schedule.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
