@@ -77,8 +77,9 @@ void ChunkReplicator::ResendIfStuck() {
   for (const auto& stream : streams_) {
     resend_limits.push_back(stream == nullptr ? Lsn() : stream->GetSubscriptionReport().GetResendLimit());
   }
-  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes.
-  for (const size_t index : tracker_.ListLaggingNodes(resend_limits)) {
+  // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes. All of them
+  // lack a batch that is about to be queued.
+  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period, resend_limits)) {
     streams_[index]->GetLoop().Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }

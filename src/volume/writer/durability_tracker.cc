@@ -113,6 +113,7 @@ void DurabilityTracker::PrefetchSegment(SegmentId segment) const {
 }
 
 void DurabilityTracker::DiscardAcknowledgements(const Node& node) {
+  if (IsBugInjected("log_keeps_old_acknowledgements") && is_log_) return;
   for (Segment& segment : segments_) {
     const bool has_pending_chunks = !segment.pending.empty();
     for (Acknowledgement& counted : segment.counted) {
@@ -134,7 +135,7 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
       target.set_segment(segment.route->segment);
       target.set_copy_id(segment.counted[index].copy_id);
       target.set_membership_epoch(segment.route->membership_epoch);
-      target.set_pgcl(segment.pgcl.GetValue());
+      target.set_pgcl(IsBugInjected("log_target_is_vdl") && is_log_ ? 0 : segment.pgcl.GetValue());
     }
   }
   return targets;
@@ -143,8 +144,9 @@ pb::VerificationTargets DurabilityTracker::ListVerificationTargets(const Node& n
 // Returns false if the acknowledgement must wait for a newer route. One from a former member is consumed.
 bool DurabilityTracker::TryCount(Segment& segment, const Acknowledgement& acknowledgement) {
   if (segment.route == nullptr) return false;
-  if (acknowledgement.membership_epoch > segment.membership_epoch && !IsBugInjected("ignore_membership_epoch"))
-    return false;
+  const bool ignores_epoch = segment.route->segment == kLogSegment ? IsBugInjected("log_counts_newer_membership")
+                                                                   : IsBugInjected("ignore_membership_epoch");
+  if (acknowledgement.membership_epoch > segment.membership_epoch && !ignores_epoch) return false;
   const auto counted = std::ranges::find(segment.counted, acknowledgement.copy_id, &Acknowledgement::copy_id);
   // A stream may reach a node that has taken over another's address. Discarding is by stream, so only the copy's own
   // stream counts (I6).
@@ -184,7 +186,8 @@ void DurabilityTracker::AdvanceSegment(Segment& segment) const {
   const PendingChunk* chunk = segment.pending.begin();
   for (; chunk != segment.pending.end(); ++chunk) {
     MemberSet members = GetMembersAt(segment, chunk->end);
-    if (IsBugInjected("acknowledge_on_three_copies") && std::popcount(members) >= 3)
+    if ((is_log_ ? IsBugInjected("three_log_votes") : IsBugInjected("acknowledge_on_three_copies")) &&
+        std::popcount(members) >= 3)
       members = segment.route->rule.GetVoters();
     // The count spares most statuses a read of the route.
     if (std::popcount(members) < kWriteQuorumSize || !IsCommitQuorum(segment.route->rule, members)) break;
@@ -230,18 +233,21 @@ MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
   return ~GetMembersAt(segments_[GetIndex(segment)], Lsn());
 }
 
-std::set<size_t> DurabilityTracker::ListLaggingNodes(std::span<const Lsn> resend_limits) const {
+std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time,
+                                                     std::span<const Lsn> resend_limits) const {
+  const auto is_overdue = [&](const PendingChunk& chunk) { return chunk.batch->batch->append_time <= max_append_time; };
   std::set<size_t> node_indexes;
   for (const Segment& segment : segments_) {
-    if (segment.pending.empty()) continue;
+    const auto newest = std::find_if(segment.pending.rbegin(), segment.pending.rend(), is_overdue);
+    if (newest == segment.pending.rend()) continue;
+    const Lsn end = newest->end;
     for (size_t index = 0; index < segment.counted.size(); ++index) {
       const Acknowledgement& counted = segment.counted[index];
       const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
       const Lsn scl = (deferred == segment.deferred.end() ? counted : *deferred).scl;
       const auto* missing = std::ranges::upper_bound(segment.pending, scl, {}, &PendingChunk::end);
       const size_t node_index = counted.node->index;
-      if (missing != segment.pending.end() &&
-          (node_index >= resend_limits.size() || missing->end <= resend_limits[node_index])) {
+      if (scl < end && (node_index >= resend_limits.size() || missing->end <= resend_limits[node_index])) {
         node_indexes.insert(node_index);
       }
     }
@@ -251,15 +257,19 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes(std::span<const Lsn> resend
 
 std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes,
                                                            std::string& output, Lsn last_lsn) const {
+  // During a stall there can be a million pending chunks, so the loop over them reads only this compact table.
+  std::vector<Lsn> scls(segments_.size(), Lsn::GetMax());
+  for (size_t index = 0; index < segments_.size() && !batches_.empty(); ++index) {
+    const auto* counted = std::ranges::find(segments_[index].counted, &node, &Acknowledgement::node);
+    if (counted != segments_[index].counted.end()) scls[index] = counted->scl;
+  }
   const auto get_end = [](const PendingBatch& pending) { return pending.batch->end; };
   for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end);
        pending != batches_.end() && get_end(*pending) <= last_lsn; ++pending) {
     if (output.size() >= max_bytes) return after_lsn;
     const Batch& batch = *pending->batch;
     for (const ChunkRange& chunk : batch.chunks) {
-      const Segment& segment = segments_[GetIndex(chunk.segment)];
-      const auto* counted = std::ranges::find(segment.counted, &node, &Acknowledgement::node);
-      if (counted != segment.counted.end() && counted->scl < batch.end) output.append(batch.GetChunk(chunk));
+      if (scls[GetIndex(chunk.segment)] < batch.end) output.append(batch.GetChunk(chunk));
     }
     after_lsn = batch.end;
   }

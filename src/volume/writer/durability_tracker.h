@@ -77,9 +77,11 @@ class DurabilityTracker {
   // The members that have reported an unknown SCL.
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
-  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. If `resend_limits` has a
-  // node's index, only the chunks up to that LSN count for it.
-  [[nodiscard]] std::set<size_t> ListLaggingNodes(std::span<const Lsn> resend_limits = {}) const;
+  // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. Only batches with an
+  // `append_time` up to `max_append_time` count, and for a node whose index `resend_limits` has, only those up to that
+  // LSN.
+  [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time,
+                                                  std::span<const Lsn> resend_limits = {}) const;
   // Appends, in LSN order, the chunks of untaken batches above `after_lsn` that `node` should hold and has not
   // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue. It
   // omits the batches above `last_lsn`.
