@@ -13,7 +13,7 @@ target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_c
 # The seeds must also reach the worst cases of the fault model.
 add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 --require-probes
   budget.2_old_1_lost engine.uncached_cell_read engine.upgrade_merged fault.most_directories_empty fault.older_etcd
-  controller.log_segment_removed controller.log_voter_change
+  controller.log_segment_removed controller.log_voter_change storage.distributor_reset volume.distributor_lagged
   hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame
   storage.delta_fetched storage.delta_unreadable storage.deltas_materialized storage.held_redo_flushed
   storage.pinned_page_read storage.pinned_pages_loaded)
