@@ -80,6 +80,8 @@ INSTANTIATE_TEST_SUITE_P(UsesDistributors, ScheduledFramesTest, testing::Bool())
 TEST_P(ScheduledFramesTest, NodeGetsOneFrameInEachInterval) {
   RunTest(3, [&] {
     constexpr int kIntervalCount = 20;
+    // Until it has confirmed its subscription, a node gets frames from both senders.
+    for (const TimePoint end_time = GetTime() + 1s; GetTime() < end_time; Sleep(5ms)) CommitPages(1, 10);
     const uint64_t frame_count = CountDataFrames();
     for (const TimePoint end_time = GetTime() + kIntervalCount * kInterval; GetTime() < end_time; Sleep(5ms)) {
       CommitPages(1, 10);
