@@ -20,6 +20,10 @@ must not lift the second. The copies that the fence has not reached may still fa
 | Publish only if no node has registered a run since | A node that was only cut off registers none |
 | Put the limit into an epoch of its own in etcd | Two more updates of the volume record, and a claim's epoch would no longer determine the opened one |
 
+**The second fence also tore transactions,** in 7 of 400 seeds of an independent test that compares the pages with their exact history. A log node that returned just before
+that fence reported its VDL there. That raised the log's start, and so dropped batches below the chosen cut, which were then neither indexed nor distributed. A log node has no
+pages, so nothing made the attempt repeat. The second fence now yields only the stored LSNs.
+
 **Tests.** `AcceptedLossResetsTheLogCopies` and `CommitsResumeIfADiskReturnsBeforeAnAcceptedCut` in `repeated_restore_test.cc`.
 Their scenarios failed on 4 of 4 and 5 of 6 seeds before. `FailsOnlyTheCopiesOnThatDisk` holds the publication back for 30 s, with and without a
 restart of every node.
