@@ -22,7 +22,8 @@ must not lift the second. The copies that the fence has not reached may still fa
 
 **The second fence also tore transactions,** in 7 of 400 seeds of an independent test that compares the pages with their exact history. A log node that returned just before
 that fence reported its VDL there. That raised the log's start, and so dropped batches below the chosen cut, which were then neither indexed nor distributed. A log node has no
-pages, so nothing made the attempt repeat. The second fence now yields only the stored LSNs.
+pages, so nothing made the attempt repeat. Ignoring that VDL was the first fix, and a wrong one: the node had also passed it to its peers, which trimmed the kept log,
+and commits then never resumed. The attempt is now repeated if the second fence raises the start.
 
 **Tests.** `AcceptedLossResetsTheLogCopies` and `CommitsResumeIfADiskReturnsBeforeAnAcceptedCut` in `repeated_restore_test.cc`.
 Their scenarios failed on 4 of 4 and 5 of 6 seeds before. `FailsOnlyTheCopiesOnThatDisk` holds the publication back for 30 s, with and without a

@@ -88,14 +88,10 @@ class RecoveryAttempt {
     context_.tail.RaiseDurableLsn(durable_lsn);
     // A node that missed an accepted loss of commits has a void one.
     if (!IsVoid(volume_epoch_, durable_lsn)) context_.log_tail.RaiseStartLsn(durable_lsn);
-    AdoptStoredLsn(reply);
-  }
-
-  void AdoptStoredLsn(const pb::FenceReply& reply) {
     const Lsn min_read_point = Lsn::FromValue(reply.min_read_point());
     const Lsn stored_lsn = std::max(min_read_point, Lsn::FromValue(reply.delta_end_lsn()));
     context_.min_read_point = std::max(context_.min_read_point, ClampToCuts(volume_epoch_, stored_lsn));
-    for (const Lsn lsn : {Lsn::FromValue(reply.durable_lsn()), min_read_point}) {
+    for (const Lsn lsn : {durable_lsn, min_read_point}) {
       context_.transaction_ends.insert(CrossCuts(volume_epoch_, ClampToCuts(volume_epoch_, lsn)));
     }
   }
@@ -226,6 +222,9 @@ class RecoveryAttempt {
 
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
     HEXAD_RETURN_IF_ERROR(LimitStorage(kept->cut));
+    if (kept->log_end_lsn && context_.log_tail.GetStartLsn() > kept->durable_lsn) {
+      return absl::UnavailableError("a log node with a higher VDL has returned, and its peers trim the kept log");
+    }
     RecordProbe("recovery.accepted_data_loss");
     spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
     RecoveredLog log = OpenLog(*std::move(kept));
@@ -236,9 +235,8 @@ class RecoveryAttempt {
   // A missing node may return at any time. Its peers would fetch its pages, and a cut below those would fail them all.
   // After OK, a read quorum of every segment has nothing stored above `cut`, and keeps it so until the next fence.
   absl::Status LimitStorage(Lsn cut) {
-    // A returned log node's VDL must not raise the log's start, which would drop the kept batches.
     FencedCopies copies(state_, volume_epoch_, context_.monitor, context_.read_policy,
-                        [this](const pb::FenceReply& reply) { AdoptStoredLsn(reply); });
+                        [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); });
     HEXAD_RETURN_IF_ERROR(copies.FenceReadQuorums(++context_.fence_count, cut));
     if (context_.min_read_point <= cut) return absl::OkStatus();
     RecordProbe("recovery.missing_disk_returned");
