@@ -52,7 +52,7 @@ constexpr size_t kMaxReserveBytes = size_t{64} << 20;
 constexpr size_t kReserveDivisor = 8;
 // A node with no redo waits this many further maintenance periods, or until a chunk arrives.
 constexpr int kIdleSlowdown = 20;
-// A busy writer may send a frame only in every second period (protocol/frame_schedule.h).
+// With the log segment, a busy node may get a frame only in every second period (protocol/frame_schedule.h).
 constexpr double kMaxFrameGapPeriodCount = 2.5;
 // A node that is far from every limit measures once it has received this much redo, or this fraction of its redo
 // memory, and otherwise in one of this many periods.
@@ -165,7 +165,9 @@ void Materializer::MeasureRedoRate(int period_count) {
                       (period_count * options_.maintenance_period / 1.0s);
   redo_bytes_per_second_ += kRateSmoothing * period_count * (rate - redo_bytes_per_second_);
   if (rate > 0) last_redo_time_ = GetTime();
-  is_idle_ = GetTime() - last_redo_time_ > kMaxFrameGapPeriodCount * options_.maintenance_period;
+  const bool is_between_frames = UsesLogSegment(store_.GetEpochs().GetVolumeEpoch()) &&
+                                 GetTime() - last_redo_time_ <= kMaxFrameGapPeriodCount * options_.maintenance_period;
+  is_idle_ = rate == 0 && !is_between_frames;
 }
 
 void Materializer::UpdatePace() {
