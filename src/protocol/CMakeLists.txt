@@ -2,8 +2,8 @@ hexad_add_library(protocol
   SOURCES
     append_frame.cc
     checksum.cc
-    chunk.cc
     chunk_stream.cc
+    chunk.cc
     cuts.cc
     distribution_batch.cc
     log_batch.cc
