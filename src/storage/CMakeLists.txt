@@ -57,8 +57,8 @@ hexad_add_library(storage
     service/batch_read.cc
     service/chunk_ingester.cc
     service/chunk_subscription.cc
-    service/copy_exchange.cc
     service/log_distributor.cc
+    service/copy_exchange.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc

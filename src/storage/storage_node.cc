@@ -147,6 +147,7 @@ class StorageNode::Components {
   DeltaWriter delta_writer_;
   PageTransfer transfer_;
   Gossip gossip_;
+  LogDistributor distributor_{store_->GetEpochs(), background_loop_};
   Scrubber scrubber_;
   PageShrinker shrinker_;
   RetiredFileCollector retired_files_;
@@ -155,7 +156,6 @@ class StorageNode::Components {
   VolumeService volume_service_;
   PeerService peer_service_;
   LeadershipService leadership_service_{*store_};
-  LogDistributor distributor_{store_->GetEpochs(), background_loop_};
   CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
   RpcServer server_;
 };
