@@ -28,6 +28,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
 - [What a storage node does regardless of the load](decisions/idle_costs.md)
+- [What limits 600 nodes on one machine](decisions/frame_schedule.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
@@ -35,6 +36,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
 - [The log segment's deliberate bugs](decisions/log_segment_mutations.md)
 - [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
+- [Distribution by log nodes](decisions/log_distribution.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)

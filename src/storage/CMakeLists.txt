@@ -55,6 +55,9 @@ hexad_add_library(storage
     repair/scrubber.cc
     service/append_receiver.cc
     service/batch_read.cc
+    service/chunk_ingester.cc
+    service/chunk_subscription.cc
+    service/log_distributor.cc
     service/copy_exchange.cc
     service/peer_service.cc
     service/volume_service.cc

@@ -69,10 +69,12 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
+    if (options_.is_log_node) distributor_.AddHandlers(server_);
     if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       const auto tracked_stream = leadership_service_.TrackAppendStream();
-      return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, channel).Serve(request);
+      return AppendReceiver(*store_, options_, materializer_, gossip_, memberships_, distributor_, channel)
+          .Serve(request);
     });
     server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
       return ServeRelay(environment_.GetNetwork(), request, channel);
@@ -145,6 +147,7 @@ class StorageNode::Components {
   DeltaWriter delta_writer_;
   PageTransfer transfer_;
   Gossip gossip_;
+  LogDistributor distributor_{store_->GetEpochs(), background_loop_};
   Scrubber scrubber_;
   PageShrinker shrinker_;
   RetiredFileCollector retired_files_;

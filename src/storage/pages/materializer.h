@@ -69,10 +69,12 @@ class Materializer {
   void RunMaintenance();
   void MeasureBacklog();
   void MeasureDiskSpace();
+  // Returns the number of maintenance periods that it has waited.
+  int WaitForMeasurement();
+  void MeasureRedoRate(int period_count);
   // Frees the pinned pages that no snapshot needs, and those of the oldest snapshot while they exceed their quota.
   void LimitPinnedPages();
   void ExpireSnapshots(Lsn last_lsn);
-  void MeasureRedoRate();
   [[nodiscard]] double GetPressure() const;
   [[nodiscard]] bool HasSpaceToMaterialize(uint64_t redo_bytes) const;
   void UpdatePace();
@@ -126,7 +128,7 @@ class Materializer {
   uint64_t received_redo_bytes_ = 0;
   // The value of ChunkLog::GetReceivedRedoBytes up to which an overloaded node admits chunks.
   uint64_t admitted_redo_limit_ = 0;
-  // No redo arrived in the last maintenance period, so there are no commits to yield to.
+  // No redo arrived in the last few maintenance periods, so there are no commits to yield to.
   bool is_idle_ = true;
   TimePoint last_redo_time_ = GetTime();
   // A moving average.

@@ -2,10 +2,13 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <string>
 
 #include "protocol/append_frame.h"
+#include "protocol/distribution.pb.h"
+#include "protocol/frame_schedule.h"
 #include "protocol/storage.pb.h"
 #include "runtime/synchronization.h"
 #include "volume/topology.h"
@@ -26,6 +29,23 @@ struct NodeHealth {
   // As in HeldSpaceLevels.
   pb::SpaceLevel projected_space_level = pb::SPACE_SUFFICIENT;
   pb::SpaceLevel released_space_level = pb::SPACE_SUFFICIENT;
+};
+
+// A node's chunks of this size do not wait for its turn.
+inline size_t GetMaxWaitingBytes(const VolumeOptions& options) {
+  return std::min(FrameSchedule::kMaxWaitingBytes, options.max_queue_bytes / 4);
+}
+
+// The state of a data node's latest subscription, as in pb::AppendReply. It also ends with the connection.
+struct SubscriptionReport {
+  // The writer may resend the chunks up to here. A distributor is about to deliver the later ones.
+  [[nodiscard]] Lsn GetResendLimit() const {
+    return has_ended || delivered_lsn == Lsn() ? Lsn::GetMax() : delivered_lsn;
+  }
+
+  uint64_t id = 0;
+  Lsn delivered_lsn;
+  bool has_ended = false;
 };
 
 // Carries all of one node's chunks, and its acknowledgements. It reconnects until Stop.
@@ -61,12 +81,15 @@ class AppendStream {
                const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                RelayGroup& relay_group, Owner& owner);
 
-  // These four only on the stream's loop.
+  // These six only on the stream's loop.
+  void SetSchedule(FrameSchedule schedule) { schedule_ = schedule; }
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
   // Replaces the queue with the missing chunks.
   void Resend();
+  // Replaces any that has not been sent yet.
+  void SendControl(const pb::DistributionControl& control);
   void Stop();
 
   // These are thread-safe.
@@ -77,6 +100,9 @@ class AppendStream {
   [[nodiscard]] bool IsPinRequested() const { return requests_pin_; }
   // When the owner last finished handling a reply.
   [[nodiscard]] TimePoint GetReplyTime() const { return reply_time_.load(std::memory_order_relaxed); }
+  // When the last frame that the node has answered was sent.
+  [[nodiscard]] TimePoint GetAnsweredFrameTime() const { return answered_frame_time_; }
+  [[nodiscard]] SubscriptionReport GetSubscriptionReport() const;
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -94,6 +120,8 @@ class AppendStream {
   void SendFrames(Channel& channel);
   void QueueFrame(Channel& channel);
   void QueueTargetsFrame(Channel& channel);
+  void QueueControlFrame(Channel& channel);
+  void UpdateSubscriptionReport();
   void DiscardQueue();
   void StartSilenceTimer();
   void MarkReachable();
@@ -128,6 +156,9 @@ class AppendStream {
   // The unsent chunks are queue_[queue_offset_...].
   std::string queue_;
   size_t queue_offset_ = 0;
+  FrameSchedule schedule_;
+  // When the queue is due, unless it is empty.
+  TimePoint queue_send_time_ = TimePoint::min();
   ConditionVariable sender_wakeup_;
   bool is_sender_idle_ = false;
   // When each unanswered frame was sent.
@@ -139,7 +170,11 @@ class AppendStream {
   // When a connection's first reply last failed to show that the node is verified (I6).
   TimePoint restart_time_ = TimePoint::min();
   pb::AppendReply reply_;
+  std::optional<pb::DistributionControl> unsent_control_;
 
+  mutable std::mutex report_mutex_;
+  SubscriptionReport report_;
+  std::atomic<TimePoint> answered_frame_time_ = TimePoint::min();
   std::atomic<TimePoint> reply_time_ = TimePoint::min();
   std::atomic<TimePoint> silent_since_;
   std::atomic<bool> is_relayed_ = false;

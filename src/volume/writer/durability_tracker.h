@@ -78,11 +78,15 @@ class DurabilityTracker {
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
   // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. Only batches with an
-  // `append_time` up to `max_append_time` count.
-  [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time) const;
+  // `append_time` up to `max_append_time` count, and for a node whose index `resend_limits` has, only those up to that
+  // LSN.
+  [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time,
+                                                  std::span<const Lsn> resend_limits = {}) const;
   // Appends, in LSN order, the chunks of untaken batches above `after_lsn` that `node` should hold and has not
-  // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue.
-  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output) const;
+  // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue. It
+  // omits the batches above `last_lsn`.
+  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output,
+                                          Lsn last_lsn = Lsn::GetMax()) const;
   // The SCL that counts for the copy on `node`, or Lsn().
   [[nodiscard]] Lsn GetAcknowledgedLsn(SegmentId segment, const Node& node) const;
 

@@ -1,23 +1,27 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <span>
 
 #include "volume/writer/chunk_replicator.h"
 
 namespace hexad::volume {
 
-// Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down or commits
-// pause. That decision needs neither etcd nor a controller.
+// Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down, or commits
+// pause while a voter of its site lags. That decision needs neither etcd nor a controller.
 class LogReplicator final : public ChunkReplicator {
  public:
-  // The streams run on `loop`, and so must SendBatch. `kept_batches` are those above VDL, up to `log_end_lsn`.
+  // SendBatch runs on `loop`. `kept_batches` are those above VDL, up to `log_end_lsn`.
   LogReplicator(const Context& context, EventLoop& loop, Lsn log_end_lsn, std::span<const BatchPointer> kept_batches,
                 Callbacks callbacks);
 
   // Calls never overlap.
   void AdoptLogRoute(const RoutePointer& route);
   size_t SendBatch(const BatchPointer& batch) override;
+  // Lets the primaries distribute the batches up to `lsn`. Each has a write quorum, and the data replicator has it.
+  void ReleaseBatches(Lsn lsn);
+  [[nodiscard]] std::vector<const Node*> ListPrimaries() const;
 
  private:
   struct Member {
@@ -26,6 +30,13 @@ class LogReplicator final : public ChunkReplicator {
     // One of the two voters of its site that always get the log.
     bool is_primary = false;
     bool is_fed = false;
+    // Another member of its site had acknowledged this LSN at this time.
+    Lsn peer_lsn;
+    TimePoint peer_time;
+    // Commits have paused while it had long lacked `peer_lsn`, and it still does.
+    bool is_stalled = false;
+    // As a spare, it is fed until then.
+    TimePoint feed_end_time = TimePoint::min();
   };
 
   // Returns after StopStreams.
@@ -33,8 +44,10 @@ class LogReplicator final : public ChunkReplicator {
   // These need `mutex_`.
   // Returns false if a site has no voter that answers.
   bool SelectPrimaries();
+  void DetectStalledPrimaries(TimePoint now, bool is_paused);
   void SelectFedMembers(TimePoint now);
   void DropDistributedBatches();
+  EventLoop& SelectLoop(const Node& node);
 
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
 
@@ -45,6 +58,8 @@ class LogReplicator final : public ChunkReplicator {
 
   // `mutex_` guards the rest.
   RoutePointer route_;
+  // The loop of each site's streams. One thread cannot encrypt and send every copy of a busy log.
+  std::map<std::string, EventLoop*> site_loops_;
   // One for each member of `route_`.
   std::vector<Member> members_;
   // Those above VDL, which a spare lacks.
@@ -52,7 +67,6 @@ class LogReplicator final : public ChunkReplicator {
   // The oldest pending batch, and since when it has been that. Lsn() while none is pending.
   Lsn oldest_pending_lsn_;
   TimePoint oldest_pending_time_;
-  TimePoint spare_end_time_ = TimePoint::min();
 };
 
 }  // namespace hexad::volume

@@ -35,7 +35,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
   if (distributor_ == nullptr) {
     encoder_ = std::make_unique<DataBatchEncoder>(log.segment_lsns);
   } else {
-    sealer_loop = &state.log_loop;
+    sealer_loop = state.log_loops.front();
     encoder_ = std::make_unique<LogBatchEncoder>(state.options, log.log_end_lsn, log.segment_lsns);
     log_ = std::make_unique<LogReplicator>(context_, *sealer_loop, log.log_end_lsn, kept_batches, GetCommitCallbacks());
     replicators_.push_back(log_.get());
@@ -55,7 +55,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
     });
   }
   AdoptRoutes(std::move(routes));
-  if (distributor_ != nullptr) distributor_->Start(data_);
+  if (distributor_ != nullptr) distributor_->Start(data_, [this](Lsn end) { log_->ReleaseBatches(end); });
   Spawn(*sealer_loop, [this] { RunSealer(); });
 }
 
@@ -181,6 +181,7 @@ Availability LogWriter::MonitorNodes(Duration period) {
   health_changed_.Wait(GetTime() + period);
   const TimePoint now = GetTime();
   if (needs_intact_time_.exchange(false)) intact_time_ = std::max(intact_time_.load(), data_.FindIntactTime());
+  if (log_ != nullptr && state_.options.uses_distributors) data_.SelectDistributors(log_->ListPrimaries());
   ReplicationState replication;
   for (ChunkReplicator* replicator : replicators_) {
     replicator->ResendIfStuck();
