@@ -44,7 +44,9 @@ hexad_add_test(simulated_cluster_test
           log_only_base_test.cc
           frame_schedule_test.cc
           log_path_test.cc
+          log_quorum_test.cc
           log_recovery_test.cc
+          outage_pause_test.cc
           long_snapshot_test.cc
           verification_progress_test.cc
           membership_announcement_test.cc
