@@ -114,7 +114,8 @@ int Materializer::WaitForMeasurement() {
   const Duration period = options_.maintenance_period;
   const DiskSpaceMonitor& space = store_.GetDiskSpace();
   // An idle node has just been woken by its first chunk, or has waited already.
-  const bool is_load_light = !is_idle_ && space.GetLevel() == pb::SPACE_SUFFICIENT && !space.IsReclaiming() &&
+  const bool is_load_light = !is_idle_ && UsesLogSegment(store_.GetEpochs().GetVolumeEpoch()) &&
+                             space.GetLevel() == pb::SPACE_SUFFICIENT && !space.IsReclaiming() &&
                              GetHeldPercent() <= kMaxLightHeldPercent && GetPressure() < kUrgentPressure &&
                              kMinMeasurementsPerRedoAge * kLightLoadSlowdown * period <= options_.max_redo_age;
   const uint64_t due_bytes =

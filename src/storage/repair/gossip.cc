@@ -21,8 +21,9 @@ constexpr size_t kTrimPeriodCount = 16;
 // are this many times rarer.
 constexpr size_t kMinIdlePeriodCount = 30;
 constexpr size_t kIdleSlowdown = 10;
-// For this many periods after a controller has listed the copies that lag, they are rarer still.
+// They are also that rare for this many periods after a controller has listed the copies that lag.
 constexpr int kTargetValidityPeriodCount = 3;
+// With the log segment, no commit waits for a lagging copy, so they are then this many times rarer.
 constexpr size_t kTargetSlowdown = 60;
 // A copy that needs only one source connects to one more peer after each such delay.
 constexpr Duration kConnectionHedgeDelay = 25ms;
@@ -143,7 +144,9 @@ void Gossip::Start() {
       // Each comparison is likely to open a connection, whose handshake and buffers would dominate an idle node's cost.
       const bool is_idle = ++idle_period_count_ > std::max(store_.GetCopies().size(), kMinIdlePeriodCount);
       const bool has_targets = GetTime() - kTargetValidityPeriodCount * options_.gossip_period < target_list_time_;
-      const size_t slowdown = has_targets ? kTargetSlowdown : is_idle ? kIdleSlowdown : 1;
+      const size_t slowdown = has_targets && UsesLogSegment(store_.GetEpochs().GetVolumeEpoch()) ? kTargetSlowdown
+                              : has_targets || is_idle                                           ? kIdleSlowdown
+                                                                                                 : 1;
       if (period_count % slowdown == 0) Spawn([this] { CompareWithNextPeer(); });
     }
   });

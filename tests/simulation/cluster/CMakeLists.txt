@@ -69,9 +69,6 @@ hexad_add_known_issues(simulated_cluster_test
   NewCopyFetchesLogAfterWaitingForTransferSlot RestoredEtcdDelaysFailover
   StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
   WritesWaitForTransferOfWholeSegment OverloadTimesOutEveryCommit)
-# With about two seeds in five, the commit becomes durable in time.
-set_tests_properties(KnownIssue.LargeCommitOnSlowLinksDeposesWriter PROPERTIES
-  PASS_REGULAR_EXPRESSION "violated with (every seed|some seeds)")
 # With about one seed in eight, a commit still gets through.
 set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES
   PASS_REGULAR_EXPRESSION "violated with (every seed|some seeds)")
