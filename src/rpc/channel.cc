@@ -66,6 +66,7 @@ absl::Status Channel::ReceiveMessage(google::protobuf::MessageLite& message, Tim
 }
 
 std::string& Channel::BeginFrame() {
+  if (output_.empty()) output_.resize(kOutputPaddingBytes);
   frame_offset_ = output_.size();
   return output_.append(kFrameHeaderBytes, '\0');
 }
@@ -91,7 +92,8 @@ absl::Status Channel::Flush(TimePoint deadline) {
 
 absl::Status Channel::WriteQueuedFrames(TimePoint deadline) {
   flushing_.swap(output_);
-  absl::Status status = stream_->Write(flushing_, deadline);
+  absl::Status status =
+      stream_->Write(std::string_view(flushing_).substr(std::min(flushing_.size(), kOutputPaddingBytes)), deadline);
   flushing_.clear();
   if (flushing_.capacity() > kMaxRetainedBytes) flushing_.shrink_to_fit();
   return status;

@@ -38,7 +38,7 @@ class Channel {
   std::string& BeginFrame();
   void EndFrame();
   void QueueMessage(const google::protobuf::MessageLite& message);
-  [[nodiscard]] size_t GetQueuedBytes() const { return output_.size(); }
+  [[nodiscard]] size_t GetQueuedBytes() const { return output_.empty() ? 0 : output_.size() - kOutputPaddingBytes; }
   // Suspends until the queued frames are written. Other fibers may queue frames meanwhile, but not flush.
   absl::Status Flush(TimePoint deadline);
   // The same, but leaves the frames that are queued meanwhile.
@@ -54,6 +54,11 @@ class Channel {
   void EnforceRevocations() { stream_->EnforceRevocations(); }
 
  private:
+  // Precedes the frames in an output buffer. Large buffers start at page boundaries, and AMD's Zen 3 and 4 copy many
+  // times slower to an address that is 1 to 63 bytes further into its page than the source. Without the padding, a
+  // payload's copy behind its header, and then into a TLS record, would both be such.
+  static constexpr size_t kOutputPaddingBytes = 256;
+
   // The size of the first buffered frame with its header, or of the header while that is incomplete.
   [[nodiscard]] size_t GetNextFrameBytes() const;
   void ReserveInput(size_t frame_bytes);
