@@ -37,9 +37,29 @@ whatever the number of nodes, and leaves 16 for what follows that number. That w
 | A node that is far from its limits measures its backlog after each MiB of redo, or 1/64 of its memory, and otherwise twice a second | Most of ten passes a second over all copies |
 | Searches in a chunk chain start at its tail | Part of 3% to 4% of the nodes' CPU |
 | A node that a controller tells of its lagging copies compares with a peer once a minute, instead of every 10 s | Five sixths of the gossip's handshakes |
+| A channel's output buffer starts with 256 unused bytes | Meant for the slow `rep movsb` below. Its own gain is unmeasured |
+
+The rarer measurements and comparisons apply only with the log segment. On the other path they changed the outcome of four simulator tests.
 
 **The schedule's cost.** At 600 nodes VDL follows a commit by up to 230 ms instead of 50. The tail index, the log nodes and a successor hold that much more
 redo: about 11 MB at 750,000/s. No commit, read or replica waits for it.
+
+## Results
+
+The host took up to 6 cores away during many loads, and once 13, so only those with under one stolen core are listed. Each figure is one load of 4 or 5 s.
+
+| Version | Data nodes' cores at 250,000/s | p99 there, ms | Capacity, thousands |
+|---|---|---|---|
+| Before | 10.3 | 8.8, 21, 68 (nice 19) | 424, 341, 442 (nice 19), 593 |
+| Rarer gossip and the chain search, without the schedule | | | 395 |
+| With the schedule | 6.9 (1.5 cores stolen) | 8.2 | 476 (marks every 100 ms), 520 (with the tunable below) |
+| Also a thread for each site, rarer measurements, the padding, and spares that are fed only for a lagging voter | | 6.8 | 620; 647 with `SCHED_BATCH`; 397; 622 with the default time slice |
+| The same, with distribution by log nodes | | | 404; 407 with `SCHED_BATCH` |
+
+In the last two series, 12 nodes reached 866,000 and 876,000/s, with two cores stolen. The changes of the fourth row were not measured one by one. The load of 397,000/s
+fell into the time when every node's 32 MiB of redo memory had filled, and materialization with its I/O took 8 cores. That is the next limit: each job of under 1 MB
+creates a file and saves a manifest. The scheduling policies made no difference that these loads could show. Distribution by log nodes takes 2.1 more cores, and saves only
+the writer's link, which one machine does not have.
 
 ## Rejected
 

@@ -36,5 +36,6 @@ seconds during an outage started the repair of all of the node's copies.
 
 ## When to have log nodes
 
-From 60 data nodes on. That is the smallest size at which the prototype was clearly faster on tmpfs (p99 of 8.7 against 17 ms at
-150,000 row changes/s). Where the two paths cross on real disks is unmeasured.
+From 30 data nodes on. The first choice was 60, from the prototype on tmpfs. [On a disk](../../docs/scale.md#when-log-nodes-pay), the log segment has
+the lower median latency at 12, 30 and 60 nodes, and the capacities cross between 12 and 30. At 12, nine more nodes would buy about a millisecond.
+Each cell is from one cluster, and all nodes shared one virtual disk, which favours the path with fewer syncs.

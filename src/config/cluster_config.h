@@ -26,7 +26,7 @@ inline constexpr int kConfigFormatVersion = 1;
 inline constexpr std::string_view kLoopbackHost = "127.0.0.1";
 inline constexpr uint32_t kLocalSubnetCount = 16'384;
 // From this many data nodes on, a cluster should have log nodes (journal/decisions/log_nodes.md).
-inline constexpr size_t kMinDataNodesForLogNodes = 60;
+inline constexpr size_t kMinDataNodesForLogNodes = 30;
 
 enum class ProcessKind { kEtcd, kStorage, kController, kServer, kProxy };
 inline constexpr std::array kProcessKinds = {ProcessKind::kEtcd, ProcessKind::kStorage, ProcessKind::kController,
