@@ -47,6 +47,8 @@ redo: about 11 MB at 750,000/s. No commit, read or replica waits for it.
 ## Results
 
 The host took up to 6 cores away during many loads, and once 13, so only those with under one stolen core are listed. Each figure is one load of 4 or 5 s.
+The other loads had a p99 of 8 to 407 ms and capacities of 280,000 to 508,000/s. Both fixed-rate loads with distribution by log nodes lost 5 and 13 cores, and reached only
+125,000 and 80,000/s, so that rate is unconfirmed for it on one machine.
 
 | Version | Data nodes' cores at 250,000/s | p99 there, ms | Capacity, thousands |
 |---|---|---|---|

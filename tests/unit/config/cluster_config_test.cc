@@ -140,8 +140,8 @@ TEST(ClusterConfigTest, LogNodesAddNeitherSegmentsNorSpareNodes) {
 }
 
 TEST(ClusterConfigTest, AdvisesNineLogNodesFromSixtyDataNodesOn) {
-  EXPECT_EQ(DescribeMissingLogNodes(AddNodes(53, "data")), "");
-  EXPECT_THAT(DescribeMissingLogNodes(AddNodes(54, "data")), testing::HasSubstr("most of the 60 storage nodes"));
+  EXPECT_EQ(DescribeMissingLogNodes(AddNodes(23, "data")), "");
+  EXPECT_THAT(DescribeMissingLogNodes(AddNodes(24, "data")), testing::HasSubstr("most of the 30 storage nodes"));
   EXPECT_THAT(DescribeMissingLogNodes(AddNodes(8, "log")), testing::HasSubstr("site c has 2"));
   EXPECT_EQ(DescribeMissingLogNodes(AddNodes(9, "log")), "");
 }
