@@ -43,9 +43,8 @@ class FaultInjector:
         if self.stalled_node:
             self.cluster.pause_processes(self.stalled_node)
 
-    def interrupt_remote_site(self, outage_s: int) -> None:
-        """A node is stalled at all times, also when the outage begins and when it ends."""
-        site = select_remote_site(self.cluster)
+    def pause_site(self, site: str, outage_s: int) -> None:
+        """A node is stalled at all times, also when the outage begins."""
         names = self.list_site_processes(site)
         self.move_stall("storage", site)
         time.sleep(STALL_LEAD_S)
@@ -58,9 +57,12 @@ class FaultInjector:
                                                              random.uniform(0.1, MAX_STALL_S))
             self.move_stall(kind, site)
             time.sleep(duration_s)
+        self.move_stall(None)
+
+    def resume_site(self, site: str) -> None:
         self.move_stall("storage", site)
         time.sleep(STALL_LEAD_S)
-        self.cluster.resume_processes(*names)
+        self.cluster.resume_processes(*self.list_site_processes(site))
         time.sleep(2 * STALL_LEAD_S)
         self.move_stall(None)
 
@@ -87,7 +89,6 @@ class FaultInjector:
 
 def measure_pause(cluster: Cluster, label: str, fault: Callable[[], None], limit_ms: int, flags: dict[str, Any],
                   allows_errors: bool = True) -> Result:
-    cluster.wait_until_healthy()
     load = Load(cluster.dsn, skip_load=True, warmup=1, **flags)
     try:
         load.wait_for_commits(2)
@@ -114,9 +115,14 @@ def measure_outages(context: Context) -> Iterator[Result]:
         healthy.note += "met" if lag_ms <= MAX_LAG_MS else "missed"
         yield healthy
         injector = FaultInjector(cluster)
-        yield measure_pause(cluster, "kill writer", lambda: injector.kill_writer(False), MAX_KILL_PAUSE_MS, flags)
-        yield measure_pause(cluster, "  with a stall", lambda: injector.kill_writer(True), MAX_KILL_PAUSE_MS, flags)
-        yield measure_pause(cluster, "writer's site cut off", injector.interrupt_writer_site, MAX_CUT_OFF_PAUSE_MS,
-                            flags)
-        yield measure_pause(cluster, "site down", lambda: injector.interrupt_remote_site(context.duration_s),
-                            MAX_OUTAGE_PAUSE_MS, flags, allows_errors=False)
+        failovers: list[tuple[str, Callable[[], None], int]] = [
+            ("kill writer", lambda: injector.kill_writer(has_stall=False), MAX_KILL_PAUSE_MS),
+            ("  with a stall", lambda: injector.kill_writer(has_stall=True), MAX_KILL_PAUSE_MS),
+            ("writer's site cut off", injector.interrupt_writer_site, MAX_CUT_OFF_PAUSE_MS)]
+        for label, fault, limit_ms in failovers:
+            yield measure_pause(cluster, label, fault, limit_ms, flags)
+            cluster.wait_until_healthy()
+        site = select_remote_site(cluster)
+        for label, fault in (("site down", lambda: injector.pause_site(site, context.duration_s)),
+                             ("site returns", lambda: injector.resume_site(site))):
+            yield measure_pause(cluster, label, fault, MAX_OUTAGE_PAUSE_MS, flags, allows_errors=False)
