@@ -45,6 +45,13 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, cons
   if (!has_lease_reads && follower.GetExitedWriterEpoch() == view.volume->volume_epoch().epoch()) return true;
   const TimePoint last_commit_time = follower.GetLastCommitTime();
   const bool has_priority = options.is_preferred_writer || last_commit_time != TimePoint();
+  // A renewal that was first seen when etcd returned may be as old as etcd's outage, as when its leader has failed with
+  // the writer's site. The writer's own silence then takes the place of the lease's age.
+  if (!has_lease_reads && view.lease_seen_time == view.connected_time &&
+      lease_age >= 2 * options.lease_renewal_period && follower.GetDetachedDuration() &&
+      last_commit_time != TimePoint() && view.read_time - last_commit_time >= options.writer_timeout) {
+    return true;
+  }
   return lease_age >= (has_lease_reads ? options.lease_wait : options.writer_timeout) +
                           (has_priority ? Duration::zero() : options.lease_wait / 2) &&
          view.read_time - last_commit_time >= options.lease_wait / 2 &&

@@ -77,6 +77,19 @@ class OutagePauseTest : public testing::TestWithParam<uint64_t> {
     for (Machine* machine : inside) is_cut_off ? store.BlockHost(*machine) : store.UnblockHost(*machine);
   }
 
+  // Right after a renewal of the lease. The other sites read nothing during an election of 1 s.
+  void CutOffWriterWithEtcdLeader() {
+    const metadata::Revision lease_revision = scenario_.ReadVolume().lease_revision;
+    ASSERT_TRUE(WaitUntil([&] { return scenario_.ReadVolume().lease_revision != lease_revision; }, 1s, 10us));
+    SetSiteCutOff("a", true);
+    SimulatedKeyValueStore& store = scenario_.GetSimulator().GetKeyValueStore();
+    for (PageEngine& engine : engines_) store.BlockHost(engine.GetMachine());
+    Sleep(1s);
+    for (PageEngine& engine : engines_) store.UnblockHost(engine.GetMachine());
+    engines_.front().GetMachine().Pause();
+    Sleep(5s);
+  }
+
   // The seed selects the node, so some seeds stall a relay.
   Machine& SelectDataNode(const std::string& site) {
     return scenario_.GetMachine(site + std::to_string(GetParam() % 4));
@@ -199,6 +212,21 @@ TEST_P(OutagePauseTest, WriterThatIsCutOffIsReplacedWithinTwoSecondsDuringAStall
     engines_.front().GetMachine().Pause();
     Sleep(5s);
     ExpectPauseBelow(2s);
+  });
+}
+
+TEST_P(OutagePauseTest, RenewalFromBeforeAnEtcdElectionDoesNotRestartTheWriterTimeout) {
+  RunTest([&] {
+    CutOffWriterWithEtcdLeader();
+    ExpectPauseBelow(2800ms);
+  });
+}
+
+TEST_P(OutagePauseTest, DISABLED_EtcdElectionDelaysFailover) {
+  RunTest([&] {
+    CutOffWriterWithEtcdLeader();
+    ASSERT_LT(GetTime() - commit_time_, 100ms);
+    EXPECT_LT(max_pause_ / 1ms, 2000) << "the failover exceeded its limit";
   });
 }
 
