@@ -4,6 +4,7 @@ hexad_add_library(protocol
     checksum.cc
     chunk_stream.cc
     chunk.cc
+    compact_cell.cc
     cuts.cc
     distribution_batch.cc
     log_batch.cc

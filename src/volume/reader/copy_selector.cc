@@ -14,6 +14,8 @@ constexpr double kHedgeBudgetPerRead = 0.03;
 constexpr double kMaxHedgeBudget = 512;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
+// Of a node's latency to the mean.
+constexpr int kSlowNodeFactor = 2;
 // Until a node has been measured.
 constexpr Duration kLocalLatency = 200us;
 constexpr Duration kRemoteLatency = 1ms;
@@ -57,12 +59,23 @@ MemberSet CopySelector::SelectQuickMembers(const Route& route, MemberSet candida
   return candidates;
 }
 
-MemberSet CopySelector::PreferOwnSite(const Route& route, MemberSet members) const {
+MemberSet CopySelector::SelectOwnSite(const Route& route, MemberSet members) const {
   MemberSet local_members = 0;
   for (size_t member = 0; member < route.nodes.size(); ++member) {
     if (route.nodes[member]->site == own_site_) local_members |= GetMemberBit(member);
   }
-  return (members & local_members) != 0 ? members & local_members : members;
+  return members & local_members;
+}
+
+void CopySelector::ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided) const {
+  const Duration max_latency = kSlowNodeFactor * std::max(mean_latency_, kLocalLatency);
+  is_avoided.clear();
+  for (const NodeLoad& load : loads_) {
+    // Only a request updates the estimate, so a slow node still gets one at a time.
+    const bool is_slow =
+        load.outstanding_count > 0 && std::max(load.smoothed_latency, now - load.progress_time) > max_latency;
+    is_avoided.push_back(load.overdue_count > 0 || now < load.avoid_until || is_slow);
+  }
 }
 
 // Rendezvous hashing, so that a page's second choice is stable too.
@@ -75,8 +88,8 @@ size_t CopySelector::ChooseMember(PageIndex page, MemberSet members) {
   return best.second;
 }
 
-void CopySelector::StartRequest(const Node& node, size_t read_count) {
-  ++GetLoad(node).outstanding_count;
+void CopySelector::StartRequest(const Node& node, size_t read_count, TimePoint now) {
+  if (NodeLoad& load = GetLoad(node); load.outstanding_count++ == 0) load.progress_time = now;
   ++outstanding_count_;
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
 }
@@ -90,10 +103,16 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
   return hedge_delay_ * (1 << 2 * (hedge_budget_ < 0 ? 2 : std::min(earlier_request_count, 2)));
 }
 
+Duration CopySelector::GetHedgeDelay(const Node& node, int earlier_request_count) {
+  const bool is_probe = earlier_request_count == 0 && GetLoad(node).consecutive_failure_count > 0;
+  return is_probe ? hedge_delay_ : GetHedgeDelay(earlier_request_count);
+}
+
 void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,
                                  TimePoint now) {
   NodeLoad& load = GetLoad(node);
   --load.outstanding_count;
+  load.progress_time = now;
   --outstanding_count_;
   if (is_overdue) --load.overdue_count;
   // These are about one page, and not about the node.
