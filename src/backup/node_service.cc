@@ -24,19 +24,25 @@ absl::StatusOr<ArchiveStore> OpenArchive(const std::optional<StoreAccess>& acces
                    directory);
 }
 
-// Stops an import between two batches.
+// Supplies the pages of a replay, and stops an import between two batches.
 class AbandonableSource final : public storage::CopySource {
  public:
-  AbandonableSource(CopySource& source, const std::atomic<bool>& is_abandoned)
+  AbandonableSource(SegmentReplay& source, const std::atomic<bool>& is_abandoned)
       : source_(source), is_abandoned_(is_abandoned) {}
 
-  absl::StatusOr<std::vector<std::string>> FetchImages() override {
+  absl::StatusOr<storage::ImageBatch> FetchImages() override {
     if (is_abandoned_) return MakeAbandonedError();
-    return source_.FetchImages();
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> images, source_.FetchImages());
+    storage::ImageBatch batch;
+    for (const std::string& image : images) {
+      batch.contents += image;
+      batch.sizes.push_back(image.size());
+    }
+    return batch;
   }
 
  private:
-  CopySource& source_;
+  SegmentReplay& source_;
   const std::atomic<bool>& is_abandoned_;
 };
 

@@ -26,7 +26,15 @@ class RpcServer::Connection {
       : server_(server), authorizer_(network), channel_(std::move(stream)) {}
 
   void Serve() {
-    const absl::Status status = ServeRequests();
+    const absl::StatusOr<RpcRequest> request = ReceiveFirstRequest();
+    const auto& choosers = server_.bulk_loop_choosers_;
+    const auto chooser = request.ok() ? choosers.find(request->type_name) : choosers.end();
+    if (chooser == choosers.end()) return Finish(request.ok() ? ServeRequests(*request) : request.status());
+    RunOnLoop(chooser->second(), [&] { Finish(ServeRequests(*request)); });
+  }
+
+ private:
+  void Finish(const absl::Status& status) {
     while (running_call_count_ > 0) progress_.Wait();
     if (absl::IsInvalidArgument(status) || absl::IsUnimplemented(status) || absl::IsUnauthenticated(status) ||
         absl::IsPermissionDenied(status)) {
@@ -35,26 +43,30 @@ class RpcServer::Connection {
     }
   }
 
- private:
-  absl::Status ServeRequests() {
+  absl::StatusOr<RpcRequest> ReceiveFirstRequest() {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view greeting, channel_.ReceiveFrame(GetTime() + kGreetingTimeout));
     HEXAD_RETURN_IF_ERROR(CheckGreeting(greeting));
-    for (bool is_first = true;; is_first = false) {
+    return ReceiveRequest();
+  }
+
+  absl::StatusOr<RpcRequest> ReceiveRequest() {
+    HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
+    HEXAD_ASSIGN_OR_RETURN(const RpcRequest request, ParseRequest(payload));
+    HEXAD_RETURN_IF_ERROR(authorizer_.AuthorizeRequest(channel_, request.type_name, request.body));
+    return request;
+  }
+
+  absl::Status ServeRequests(RpcRequest request) {
+    if (request.call_id == kConnectionCallId) return ServeStream(request);
+    while (request.call_id != kConnectionCallId) {
+      StartCall(request);
       while (running_call_count_ >= kMaxRunningCalls || channel_.GetQueuedBytes() > kMaxQueuedReplyBytes) {
         if (is_broken_) return absl::UnavailableError("the connection is broken");
         progress_.Wait();
       }
-      HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_.ReceiveFrame(kNoDeadline));
-      HEXAD_ASSIGN_OR_RETURN(const RpcRequest request, ParseRequest(payload));
-      HEXAD_RETURN_IF_ERROR(authorizer_.AuthorizeRequest(channel_, request.type_name, request.body));
-      if (request.call_id != kConnectionCallId) {
-        StartCall(request);
-      } else if (is_first) {
-        return ServeStream(request);
-      } else {
-        return absl::InvalidArgumentError("only the first request of a connection may open a stream");
-      }
+      HEXAD_ASSIGN_OR_RETURN(request, ReceiveRequest());
     }
+    return absl::InvalidArgumentError("only the first request of a connection may open a stream");
   }
 
   static absl::Status MakeUnknownRequestError(const RpcRequest& request) {
@@ -80,7 +92,12 @@ class RpcServer::Connection {
     ++running_call_count_;
     Spawn([this, handler, call_id = request.call_id, body = std::string(request.body)] {
       std::string reply_body;
-      absl::Status status = handler->second(body, reply_body);
+      absl::Status status;
+      if (EventLoop::GetCurrent() == &server_loop_ || server_.bulk_loop_choosers_.contains(handler->first)) {
+        status = handler->second(body, reply_body);
+      } else {
+        RunOnLoop(server_loop_, [&] { status = handler->second(body, reply_body); });
+      }
       if (reply_body.size() > kMaxFrameBytes - 32) status = absl::ResourceExhaustedError("the reply exceeds a frame");
       SendReply(status.ok() ? RpcReply{call_id, std::string_view(reply_body)} : RpcReply{call_id, status});
       --running_call_count_;
@@ -103,6 +120,7 @@ class RpcServer::Connection {
   }
 
   const RpcServer& server_;
+  EventLoop& server_loop_ = *EventLoop::GetCurrent();
   RequestAuthorizer authorizer_;
   Channel channel_;
   size_t running_call_count_ = 0;

@@ -30,6 +30,15 @@ class RpcServer {
     };
   }
 
+  // For large replies. A connection whose first call is a Request moves to the loop that `choose_loop` returns, which
+  // then also encrypts its replies. `handler` may therefore run on any loop.
+  template <typename Request, typename Reply>
+  void HandleBulkCalls(std::function<absl::Status(const Request&, Reply&)> handler,
+                       std::function<EventLoop&()> choose_loop) {
+    HandleCalls<Request, Reply>(std::move(handler));
+    bulk_loop_choosers_[Request().GetTypeName()] = std::move(choose_loop);
+  }
+
   // The handler owns the connection, which closes when it returns.
   template <typename Request>
   void HandleStreams(std::function<absl::Status(const Request&, Channel&)> handler) {
@@ -49,6 +58,7 @@ class RpcServer {
 
   std::map<std::string, std::function<absl::Status(std::string_view, std::string&)>, std::less<>> call_handlers_;
   std::map<std::string, std::function<absl::Status(std::string_view, Channel&)>, std::less<>> stream_handlers_;
+  std::map<std::string, std::function<EventLoop&()>, std::less<>> bulk_loop_choosers_;
 };
 
 }  // namespace hexad

@@ -43,10 +43,12 @@ hexad_add_library(storage
     pages/page_image.cc
     pages/page_store.cc
     pages/redo_application.cc
+    repair/catch_up_offer.cc
     repair/catch_up_throttle.cc
     repair/delta_transfer.cc
     repair/file_check.cc
     repair/gossip.cc
+    repair/page_import.cc
     repair/page_shrinker.cc
     repair/page_transfer.cc
     repair/peer_directory.cc
@@ -54,6 +56,7 @@ hexad_add_library(storage
     service/append_receiver.cc
     service/batch_read.cc
     service/copy_exchange.cc
+    service/page_service.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc

@@ -114,6 +114,12 @@ absl::StatusOr<AlignedBuffer> ReadBlocks(File& file, uint64_t offset, size_t siz
 }
 
 std::vector<std::string> ReadExtents(std::span<const Extent> extents) {
+  std::vector<std::string> contents(extents.size());
+  VisitExtents(extents, [&](size_t index, std::string_view bytes) { contents[index] = bytes; });
+  return contents;
+}
+
+void VisitExtents(std::span<const Extent> extents, absl::FunctionRef<void(size_t, std::string_view)> visit) {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < extents.size(); ++index) {
     if (extents[index].file != nullptr) indexes.push_back(index);
@@ -151,16 +157,16 @@ std::vector<std::string> ReadExtents(std::span<const Extent> extents) {
     position += RoundUpToBlock(range.end - range.begin);
   }
 
-  std::vector<std::string> contents(extents.size());
+  absl::InlinedVector<std::string_view, 4> contents(extents.size());
   ReadInParallel(reads, [&](size_t read_index, bool is_read) {
     const ReadRequest& request = reads[read_index].request;
     const size_t end_rank = read_index + 1 < reads.size() ? merged_reads[read_index + 1].first_rank : indexes.size();
     for (size_t rank = merged_reads[read_index].first_rank; is_read && rank < end_rank; ++rank) {
       const Extent& extent = extents[indexes[rank]];
-      contents[indexes[rank]].assign(request.buffer.data() + (extent.offset - request.offset), extent.size);
+      contents[indexes[rank]] = {request.buffer.data() + (extent.offset - request.offset), extent.size};
     }
   });
-  return contents;
+  for (size_t index = 0; index < extents.size(); ++index) visit(index, contents[index]);
 }
 
 ExtentRead::ExtentRead(const Extent& extent, std::span<char> buffer) {

@@ -64,6 +64,8 @@ struct Extent {
 // Reads unaligned extents in parallel, merging those that are close. An extent that cannot be read despite retries
 // is returned empty. Suspends unless every `file` is null.
 std::vector<std::string> ReadExtents(std::span<const Extent> extents);
+// The same without copying. Calls `visit` for each extent in order, once all have been read.
+void VisitExtents(std::span<const Extent> extents, absl::FunctionRef<void(size_t index, std::string_view)> visit);
 
 // The read of the blocks that hold one extent.
 struct ExtentRead {

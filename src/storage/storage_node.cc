@@ -15,11 +15,24 @@
 #include "storage/service/append_receiver.h"
 #include "storage/service/copy_exchange.h"
 #include "storage/service/leadership_service.h"
+#include "storage/service/page_service.h"
 #include "storage/service/peer_service.h"
 #include "storage/service/volume_service.h"
 #include "storage/startup.h"
 
 namespace hexad::storage {
+namespace {
+
+std::vector<EventLoop*> CreateTransferLoops(Environment& environment, size_t loop_count) {
+  std::vector<EventLoop*> loops;
+  for (size_t index = 0; index < loop_count; ++index) {
+    loops.push_back(&environment.CreateEventLoop(fmt::format("transfer-{}", index)));
+    environment.PreferThroughput(*loops.back());
+  }
+  return loops;
+}
+
+}  // namespace
 
 class StorageNode::Components {
  public:
@@ -30,13 +43,14 @@ class StorageNode::Components {
         store_(std::move(store)),
         run_(cluster_store, *store_),
         background_loop_(environment.CreateEventLoop("materializer")),
-        peers_(environment.GetNetwork(), background_loop_),
+        transfer_loops_(CreateTransferLoops(environment, options.transfer_loop_count)),
+        peers_(environment.GetNetwork(), transfer_loops_),
         page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
         indexer_(*store_, options),
         page_cache_(options.page_cache_bytes, std::move(is_memory_low)),
         materializer_(*store_, page_cache_, options, background_loop_),
         delta_writer_(*store_, background_loop_, [this] { return leadership_service_.HasAppendStream(); }),
-        transfer_(*store_, options, background_loop_, page_throttle_),
+        transfer_(*store_, options, transfer_loops_, page_throttle_),
         gossip_(*store_, options, peers_, transfer_, delta_writer_, materializer_, background_loop_),
         scrubber_(*store_, options, peers_),
         shrinker_(*store_, peers_),
@@ -45,7 +59,7 @@ class StorageNode::Components {
         registration_monitor_(environment, cluster_store, *store_, options),
         volume_service_(environment, *store_, page_cache_, options, materializer_, gossip_, memberships_,
                         retired_files_),
-        peer_service_(*store_, memberships_, page_throttle_, delta_writer_) {}
+        peer_service_(*store_, memberships_, delta_writer_) {}
 
   absl::Status Start(const metadata::NodeView& view, const Extension& extension) {
     environment_.ShortenTimeSlice(*EventLoop::GetCurrent());
@@ -67,6 +81,7 @@ class StorageNode::Components {
 
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
+    page_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
     if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
@@ -136,6 +151,7 @@ class StorageNode::Components {
   std::unique_ptr<CopyStore> store_;
   NodeRun run_;
   EventLoop& background_loop_;
+  const std::vector<EventLoop*> transfer_loops_;
   PeerDirectory peers_;
   CatchUpThrottle page_throttle_;
   ChunkIndexer indexer_;
@@ -151,8 +167,9 @@ class StorageNode::Components {
   RegistrationMonitor registration_monitor_;
   VolumeService volume_service_;
   PeerService peer_service_;
+  PageService page_service_{*store_, page_throttle_, transfer_loops_};
   LeadershipService leadership_service_{*store_};
-  CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
+  CopyExchange exchange_{*store_, volume_service_, page_throttle_, *transfer_loops_.front()};
   RpcServer server_;
 };
 

@@ -25,10 +25,11 @@ absl::Status ValidateOptions(const StorageOptions& options) {
            options.transfer_requests_per_peer > 0 && options.max_fetch_chunk_count > 0 &&
            options.loaded_fetch_chunk_count > 0 && options.min_pages_per_second > 0 &&
            options.max_connection_attempts_per_site > 0 && options.max_transfer_count > 0 &&
-           options.max_delta_bytes > 0,
+           options.max_delta_bytes > 0 && options.max_scrub_period_count > 0 && options.transfer_loop_count > 0,
        "every count must be positive"},
       {options.wal_fill_bytes_per_second > 0, "wal_fill_bytes_per_second must be positive"},
-      {options.loaded_transfer_bytes_per_second > 0, "loaded_transfer_bytes_per_second must be positive"},
+      {options.loaded_transfer_bytes_per_second > 0 && options.min_transfer_bytes_per_second > 0,
+       "min_transfer_bytes_per_second and loaded_transfer_bytes_per_second must be positive"},
   };
   for (const auto& [is_met, requirement] : requirements) {
     if (!is_met) return MakeError(absl::StatusCode::kInvalidArgument, "invalid storage options: {}", requirement);

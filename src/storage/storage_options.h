@@ -73,8 +73,10 @@ struct StorageOptions {
   // Page files are cleaned when the node's dead images exceed both this share of the live ones, and the minimum.
   double max_garbage_ratio = 0.5;
   size_t min_garbage_bytes = size_t{8} << 20;
-  // Each period, the scrubber verifies `batch_page_count` pages.
+  // Each period, the scrubber verifies `batch_page_count` pages, or as many more as a pass needs to end within
+  // `max_scrub_period_count` periods: by default 20 hours, besides the time of the reads.
   Duration scrub_period = 500ms;
+  uint64_t max_scrub_period_count = 144'000;
 
   // Bounds the pages that are kept for servers' reads. Allocated as needed. With 0, every read goes to the disk.
   size_t page_cache_bytes = size_t{1} << 30;
@@ -105,11 +107,16 @@ struct StorageOptions {
 
   // The node transfers the pages of this many copies at a time, those with the fewest sources first.
   size_t max_transfer_count = 2;
-  // A page transfer keeps this many requests, of this many pages each, outstanding at every source.
+  // A page transfer keeps this many requests, of this many pages each, outstanding on every connection.
   size_t transfer_requests_per_peer = 4;
   size_t transfer_page_count = 64;
-  // Caps the pages that the node sends and receives while the volume is committing. Otherwise there is no cap.
-  uint64_t loaded_transfer_bytes_per_second = uint64_t{200} << 20;
+  // The loops that read, encrypt, verify and write transferred pages.
+  size_t transfer_loop_count = 2;
+  // Bound the rate of the pages that the node sends and receives while the volume is committing (CatchUpThrottle).
+  uint64_t min_transfer_bytes_per_second = uint64_t{64} << 20;
+  uint64_t loaded_transfer_bytes_per_second = UINT64_MAX;
+  // A peer is offered pages in place of redo only if that saves this many bytes of reads (AddCatchUpOffer).
+  uint64_t min_page_offer_bytes = uint64_t{8} << 20;
 
   // Pages in one DigestPagesReply.
   size_t digest_page_count = 2048;

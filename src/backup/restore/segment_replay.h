@@ -1,17 +1,17 @@
 #pragma once
 
 #include "backup/format/sorted_run.h"
-#include "storage/repair/copy_source.h"
 
 namespace hexad::backup {
 
 // Computes a segment's pages as of a plan's target, in order and in bounded memory: it applies the log runs' records to
 // the snapshot's images. It belongs to one loop.
-class SegmentReplay final : public storage::CopySource {
+class SegmentReplay {
  public:
   SegmentReplay(const ArchiveStore& store, const pb::SegmentPlan& plan);
 
-  absl::StatusOr<std::vector<std::string>> FetchImages() override;
+  // Returns some more page images, or none at the end. Suspends.
+  absl::StatusOr<std::vector<std::string>> FetchImages();
   // Of the first page that a record has left invalid. Such a page was invalid in the source volume too.
   [[nodiscard]] const absl::Status& GetFirstRecordError() const { return first_record_error_; }
 

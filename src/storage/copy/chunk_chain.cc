@@ -113,6 +113,18 @@ Lsn ChunkChain::FindPrefixEnd(uint64_t min_redo_bytes) const {
   return GetEndOfFirst(end - links_.begin());
 }
 
+Lsn ChunkChain::FindRunEnd(Lsn begin, Lsn limit, uint64_t redo_bytes) const {
+  Lsn end = limit;
+  uint64_t total_bytes = 0;
+  VisitChunks(begin, [&](const ChunkLocation& chunk) {
+    total_bytes += chunk.redo_bytes;
+    if (total_bytes < redo_bytes && chunk.end < limit) return true;
+    end = std::min(chunk.end, limit);
+    return false;
+  });
+  return end;
+}
+
 void ChunkChain::VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const {
   for (size_t index = CountChunksUpTo(after); index < links_.size(); ++index) {
     if (!visit(links_[index].chunk)) return;

@@ -71,6 +71,12 @@ class ChunkChain {
   [[nodiscard]] Lsn FindChunkEnd(Lsn lsn) const { return GetEndOfFirst(CountChunksUpTo(lsn)); }
   // The same, with the record count there.
   [[nodiscard]] ChainPoint FindPoint(Lsn lsn) const { return GetPointOfFirst(CountChunksUpTo(lsn)); }
+  // The chain's chunks with after < end <= last.
+  [[nodiscard]] size_t CountChunks(Lsn after, Lsn last) const {
+    return after < last ? CountChunksUpTo(last) - CountChunksUpTo(after) : 0;
+  }
+  // The end of the shortest run of chunks above `begin` that has `redo_bytes`, or `limit`, which is a chunk end.
+  [[nodiscard]] Lsn FindRunEnd(Lsn begin, Lsn limit, uint64_t redo_bytes) const;
   // The sum of `redo_bytes` over the chain's chunks with after < end <= last.
   [[nodiscard]] uint64_t GetRedoBytes(Lsn after, Lsn last) const;
   // The end of the shortest prefix of the chunks above the base that has at least `min_redo_bytes`, and after which no

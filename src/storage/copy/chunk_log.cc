@@ -8,6 +8,9 @@
 namespace hexad::storage {
 namespace {
 
+constexpr Duration kMaxCommitLatency = 1s;
+constexpr int kLatencySampleCount = 8;
+
 void AppendExtents(std::span<const ChunkLocation> chunks, std::vector<WalExtent>& extents) {
   for (const ChunkLocation& chunk : chunks) extents.push_back({chunk.position, chunk.size});
 }
@@ -46,6 +49,7 @@ absl::StatusOr<ChunkLog::AppendResult> ChunkLog::AppendChunks(std::string_view c
     if (epochs_.HasUnloggedReadPoints()) epochs_.LogReadPoints();
     location.position = wal_.Append(WalEntryType::kChunk, chunk.encoded);
     LinkChunk(*copy, chunk.previous, location, has_memory);
+    SampleCommitLatency(chunk.end);
     record_count_ += indexer_.GetDecodedRecordCount();
     if (IsBugInjected("acknowledge_before_sync")) copy->chain.AdvanceScl(wal_.GetAppendPosition());
     if (IsBugInjected("acknowledge_before_sync")) copies_.NotifyChange();
@@ -53,6 +57,18 @@ absl::StatusOr<ChunkLog::AppendResult> ChunkLog::AppendChunks(std::string_view c
     result.has_hole |= copy->chain.GetHoleEnd().has_value();
   }
   return result;
+}
+
+void ChunkLog::SampleCommitLatency(Lsn chunk_end) {
+  const Lsn durable_lsn = epochs_.GetDurableLsn();
+  if (timed_lsn_ > durable_lsn || chunk_end <= durable_lsn) return;
+  const TimePoint now = GetTime();
+  // A longer time is a pause of the load, or an outage.
+  if (timed_lsn_ != Lsn() && now - timed_arrival_time_ < kMaxCommitLatency) {
+    commit_latency_ += (now - timed_arrival_time_ - commit_latency_) / kLatencySampleCount;
+  }
+  timed_lsn_ = chunk_end;
+  timed_arrival_time_ = now;
 }
 
 SegmentCopy* ChunkLog::FindRecipient(const Chunk& chunk) const {

@@ -43,7 +43,11 @@ class ChunkLog {
   // Counted like ChunkLocation::redo_bytes, for full copies.
   [[nodiscard]] uint64_t GetReceivedRedoBytes() const { return received_redo_bytes_; }
 
+  // The smoothed time from a chunk's arrival until the node knows that VDL has passed it.
+  [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_; }
+
  private:
+  void SampleCommitLatency(Lsn chunk_end);
   [[nodiscard]] bool HasIndexMemory() const;
   // The usable copy that lacks the chunk, or null. Fails a copy that the chunk shows to have diverged.
   [[nodiscard]] SegmentCopy* FindRecipient(const Chunk& chunk) const;
@@ -59,6 +63,10 @@ class ChunkLog {
   Event new_chunk_event_;
   uint64_t record_count_ = 0;
   uint64_t received_redo_bytes_ = 0;
+  Duration commit_latency_{};
+  // The chunk that is being timed, or Lsn(), and its arrival.
+  Lsn timed_lsn_;
+  TimePoint timed_arrival_time_;
 };
 
 }  // namespace hexad::storage

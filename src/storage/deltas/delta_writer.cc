@@ -19,19 +19,6 @@ constexpr double kNearlyDueRatio = 0.5;
 // Overlaps the syncs of small files.
 constexpr size_t kConcurrentCopyCount = 4;
 
-// The end of the shortest run of chunks above `begin` that has `redo_bytes`, or `limit`, which is a chunk end.
-Lsn FindFileEnd(const ChunkChain& chain, Lsn begin, Lsn limit, uint64_t redo_bytes) {
-  Lsn end = limit;
-  uint64_t total_bytes = 0;
-  chain.VisitChunks(begin, [&](const ChunkLocation& chunk) {
-    total_bytes += chunk.redo_bytes;
-    if (total_bytes < redo_bytes && chunk.end < limit) return true;
-    end = std::min(chunk.end, limit);
-    return false;
-  });
-  return end;
-}
-
 }  // namespace
 
 void DeltaWriter::Start() {
@@ -109,7 +96,7 @@ std::vector<pb::DeltaFileRecord> DeltaWriter::WriteRecords(SegmentCopy& copy, Ls
   // A materialization or a transfer may raise the base meanwhile, and a cut beyond the fault model may lower the limit.
   for (Lsn begin = copy.chain.GetBase(); begin < target && target <= GetFlushLimit(copy);) {
     const ChainPoint end =
-        copy.chain.FindPoint(FindFileEnd(copy.chain, begin, target, store_.GetOptions().max_delta_bytes));
+        copy.chain.FindPoint(copy.chain.FindRunEnd(begin, target, store_.GetOptions().max_delta_bytes));
     const std::optional<pb::DeltaFileRecord> file =
         WriteFile(copy, EncodeDelta(copy, begin, end), SpaceUse::kPageWrite);
     if (!file) break;

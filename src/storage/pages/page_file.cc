@@ -76,7 +76,7 @@ bool PageFileWriter::AddImage(std::string_view image) {
   const size_t disk_bytes = image.size() + sizeof(PageFileEntry) + (starts_file ? 2 * kDiskBlockBytes : 0);
   if (!status_.ok() || !resources_.space.TryConsume(resources_.space_use, disk_bytes)) return false;
   if (starts_file) {
-    const uint64_t number = first_number_ + outputs_.size();
+    const uint64_t number = first_number_ + resources_.writer_index + outputs_.size() * resources_.writer_count;
     Output& output = *outputs_.emplace_back(std::make_unique<Output>());
     output.name = GetPageFileName(copy_id_, number);
     output.contents.record.set_number(number);
@@ -120,10 +120,15 @@ void PageFileWriter::WriteBlocks(Output& output) {
     absl::StatusOr<std::unique_ptr<File>> file = environment_.GetDisk().OpenFile(output.name, FileMode::kDirect);
     RecordStatus(file.status(), output.name);
     if (file.ok()) output.file = *std::move(file);
+    // If the disk is full, the writes find that too.
+    if (file.ok() && resources_.preallocates) output.file->Allocate(options_.max_page_file_bytes).IgnoreError();
   }
   if (status_.ok()) RecordStatus(output.file->Write({&request, 1}), output.name);
   // A complete file joins the cache at once, because a transfer writes hundreds.
   if (--output.running_write_count > 0 || output.contents.record.image_count() == 0) return;
+  if (status_.ok() && resources_.preallocates && output.GetSize() < options_.max_page_file_bytes) {
+    RecordStatus(output.file->Resize(output.GetSize()), output.name);
+  }
   if (status_.ok()) RecordStatus(output.file->Sync(), output.name);
   output.contents.file = resources_.open_files.CreateHandle(output.name, std::move(output.file));
 }

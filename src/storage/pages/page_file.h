@@ -51,6 +51,12 @@ struct PageWriteResources {
   OpenFileCache& open_files;
   DiskSpaceMonitor& space;
   SpaceUse space_use;
+  // Writers of one copy may run together if each has another `writer_index` of the same `writer_count`. Their files
+  // must be installed in the order of their numbers.
+  size_t writer_index = 0;
+  size_t writer_count = 1;
+  // Reserves each file's blocks first. A direct write that extends a file excludes all others on ext4 and XFS.
+  bool preallocates = false;
 };
 
 // Writes images to new files, sequentially and in small pieces. The fibers of one loop may share it. Every method

@@ -77,6 +77,7 @@ class PageStore {
   [[nodiscard]] PageFileWriter CreateWriter(const PageWriteResources& resources) const {
     return {environment_, options_, resources, copy_id_, next_file_number_};
   }
+  [[nodiscard]] uint64_t GetNextFileNumber() const { return next_file_number_; }
   // Makes the file's images current. Appends the files that this leaves unused to `obsolete_files`.
   void InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obsolete_files);
   // Appends every file to `obsolete_files`. They stay readable as long as the store exists.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "runtime/synchronization.h"
@@ -7,21 +8,31 @@
 
 namespace hexad::storage {
 
-// Makes catching up yield to commits. While VDL advances, it admits requests one at a time and evenly spaced: one
-// `background_write_bytes` in the time of two WAL writes. Catching up therefore slows down as it, or anything else,
-// congests the disk. When VDL stands still, commits may be waiting for this very node, and there is no limit.
-// Use it on the main loop. See journal/decisions/wal_latency.md.
+// Makes catching up yield to commits. While VDL advances, it admits requests evenly spaced, at a rate that follows two
+// latencies: that of the node's WAL writes, and that of commits. The rate rises while both stay within about twice
+// their values from before the first request, and otherwise falls, but never below `min_transfer_bytes_per_second`.
+// When VDL stands still, commits may be waiting for this very node, and there is no limit.
+// Use it on the main loop. See journal/decisions/fast_repair.md.
 class CatchUpThrottle {
  public:
-  CatchUpThrottle(const CopyStore& store, const StorageOptions& options, uint64_t max_bytes_per_second = UINT64_MAX);
+  CatchUpThrottle(CopyStore& store, const StorageOptions& options, uint64_t max_bytes_per_second = UINT64_MAX);
 
   // Call before the I/O. Suspends until the earlier callers' bytes have had their time.
   void WaitForBudget(uint64_t bytes);
 
  private:
-  const CopyStore& store_;
+  void AdjustRate();
+
+  CopyStore& store_;
   const StorageOptions& options_;
-  const uint64_t max_bytes_per_second_;
+  const double max_bytes_per_second_;
+  const double min_bytes_per_second_;
+  double bytes_per_second_;
+  // Of WAL writes and of commits.
+  std::array<Duration, 2> baseline_latencies_{};
+  TimePoint adjustment_time_ = TimePoint::min();
+  // A request has waited since `adjustment_time_`.
+  bool is_limiting_ = false;
   FiberMutex mutex_;
   // When the budget that was handed out is used up.
   TimePoint free_time_;

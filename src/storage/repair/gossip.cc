@@ -9,6 +9,7 @@
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
+#include "storage/deltas/delta_policy.h"
 
 namespace hexad::storage {
 namespace {
@@ -362,6 +363,13 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   pb::CompareCopiesRequest request;
   *request.mutable_progress() = store_.GetEpochs().GetProgress();
   request.add_copies();
+  // A node that is short of space keeps to chunks, whose fetch it can stop at any point.
+  if (copy.HasPages() && (copy.state.IsFilling() || !store_.GetDiskSpace().IsReclaiming())) {
+    pb::CatchUpRequest& catch_up = *request.mutable_catch_up();
+    catch_up.set_tail_lsn(copy.chain.GetTail().GetValue());
+    catch_up.set_is_filling(copy.state.IsFilling());
+    catch_up.set_accepts_deltas(DeltaPolicy(store_).CanWriteDeltas());
+  }
   const Duration hedge_delay = NeedsOneSource(copy) ? kConnectionHedgeDelay : 0ms;
   Duration connection_delay{};
   for (size_t count = 0; count < rule.GetMembers().size(); ++count) {
@@ -449,15 +457,23 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
   };
   const auto transfer_pages = [&] {
     const std::vector<PeerCopy> sources = SelectPageSources(copy, rule, responsive_peers);
-    return !sources.empty() && transfer_.TransferPages(copy, sources);
+    return sources.empty() ? PageTransfer::Result::kIncomplete : transfer_.TransferPages(copy, sources);
+  };
+  const auto is_offered = [&](pb::CopyDescription::Offer offer) {
+    return std::ranges::any_of(peers, [&](const PeerCopy& peer) { return peer.description.offer() == offer; });
   };
   // A new copy needs every page. The log may hold them too, but in far more reads: one for each batch ever committed.
-  if (copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) transfer_pages();
-  if (copy.state.IsFilling()) fetch_deltas();
+  if ((copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) || is_offered(pb::CopyDescription::PAGES)) {
+    // A request for chunks is never abandoned, so one to a slow source would take longer than the wait for a slot.
+    const bool has_several_stripes = std::ranges::any_of(
+        peers, [&](const PeerCopy& peer) { return peer.description.page_limit() > options_.transfer_page_count; });
+    if (transfer_pages() == PageTransfer::Result::kQueued && has_several_stripes) return responsive_peers;
+  }
+  if (copy.state.IsFilling() || is_offered(pb::CopyDescription::DELTAS)) fetch_deltas();
   fetch_chunks();
 
   if (std::ranges::any_of(responsive_peers, has_next_chunk)) return responsive_peers;
-  if (std::ranges::any_of(responsive_peers, has_next_delta) || transfer_pages()) {
+  if (std::ranges::any_of(responsive_peers, has_next_delta) || transfer_pages() == PageTransfer::Result::kComplete) {
     fetch_deltas();
     fetch_chunks();
   }
@@ -471,8 +487,14 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
   DiskSpaceMonitor& space = store_.GetDiskSpace();
-  while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !materializer_.IsOverloaded() &&
-         !materializer_.IsBacklogAtDiskLimit() &&
+  // Once the minimum read point has passed the tail, the next round may get an offer of pages.
+  const uint64_t max_fetched_bytes = fetched_bytes_ + options_.min_page_offer_bytes;
+  const auto awaits_offer = [&] {
+    return source.description.is_offer_held() && fetched_bytes_ > max_fetched_bytes &&
+           store_.GetEpochs().GetMinReadPoint() > copy.chain.GetTail();
+  };
+  while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !awaits_offer() &&
+         !materializer_.IsOverloaded() && !materializer_.IsBacklogAtDiskLimit() &&
          space.HasSpace(space.GetCatchUpUse(copy.IsOptional() ? SpaceUse::kOptionalCopy : SpaceUse::kGossip))) {
     throttle_.WaitForBudget(options_.background_write_bytes);
     // Voters go before learners. After the deadline, the next round shows whether the peer still answers.

@@ -74,13 +74,15 @@ void PageShrinker::FetchSmallerImages(SegmentCopy& copy, const PeerCopy& source,
   while (budget_bytes > 0 && progress.next_page < copy.pages.GetPageLimit() && copy.IsUsable()) {
     const PageIndex end_page = progress.next_page + kRequestPageCount;
     request.set_first_page_index(progress.next_page);
-    const auto reply = source.peer->page_client.CallWithProgressTimeout<pb::FetchPagesReply>(
+    auto reply = source.peer->GetPageClient(0).CallWithProgressTimeout<pb::FetchPagesReply>(
         request, store_.GetOptions().fetch_timeout);
     if (!reply.ok()) return;
     // The images may be newer than this node's minimum read point, but not than the source's.
     store_.GetEpochs().AdoptProgress(reply->progress());
-    for (const std::string& image : reply->images()) {
-      if (!IsValidPageImage(copy.segment, image)) return;
+    const ImageBatch batch = TakeImages(*reply);
+    const absl::StatusOr<std::vector<std::string_view>> images = batch.ListImages(copy.segment);
+    if (!images.ok()) return;
+    for (const std::string_view image : *images) {
       const PageImageHeader header = GetPageImageHeader(image);
       const PageIndex page = header.page_index;
       if (header.is_invalid || page >= copy.pages.GetPageLimit() ||

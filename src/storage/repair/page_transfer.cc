@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <deque>
+#include <limits>
+#include <map>
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -18,6 +19,10 @@ constexpr int kMaxCleaningPeriodCount = 3;
 // A request is abandoned once it has taken this many times as long as another source needs for a full stripe.
 constexpr int kSlowSourceFactor = 16;
 constexpr Duration kSlowSourceCheckPeriod = 500ms;
+// A source that is that much slower on average is asked last afterwards, if its requests took this long.
+constexpr Duration kMinSlowRequestDuration = 50ms;
+// A transfer uses one more loop for each so many stripes: by default 32 MiB.
+constexpr size_t kStripesPerLoop = 64;
 
 ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
   return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
@@ -45,38 +50,152 @@ bool ShouldWaitForCleaning(CopyStore& store, const SegmentCopy& copy) {
 }  // namespace
 
 struct PageTransfer::Job {
+  // The replies of one source that had pages.
+  struct Speed {
+    [[nodiscard]] double GetSecondsPerByte() const { return duration / 1.0s / static_cast<double>(bytes); }
+
+    Duration duration{};
+    uint64_t bytes = 0;
+    int reply_count = 0;
+  };
+
   SegmentCopy& copy;
   // Its stripes are those that no fiber has taken, or that were returned after a failure.
   TransferPlan plan;
-  // Used on the background loop only.
-  PageFileWriter writer;
   size_t running_count = 0;
-  // Once false, no stripe succeeds, because one may have been written in part.
-  bool has_space = true;
   ConditionVariable stripe_condition;
   // The source of the fastest reply, unless it has failed since, and the time that a full stripe takes at that rate.
   const Peer* fastest_peer = nullptr;
   std::chrono::duration<double> fastest_stripe_duration{};
+  // By PeerCopy::member_index.
+  std::map<size_t, Speed> speeds;
 };
 
-PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop,
+// Fetches the job's stripes from one peer, one at a time. After a failure, it leaves that stripe to the other sources.
+class PageTransfer::StripeSource final : public CopySource {
+ public:
+  StripeSource(PageTransfer& transfer, Job& job, const PeerCopy& source, size_t loop_index)
+      : transfer_(transfer), job_(job), source_(source), loop_index_(loop_index) {}
+
+  absl::StatusOr<ImageBatch> FetchImages() override {
+    while (job_.copy.IsUsable() && (!job_.plan.stripes.empty() || job_.running_count > 0)) {
+      if (job_.plan.stripes.empty()) {
+        job_.stripe_condition.Wait();
+        continue;
+      }
+      if (ShouldYieldToMaterializer(transfer_.store_, job_.copy)) {
+        RecordProbe("storage.transfer_yielded");
+        break;
+      }
+      first_page_ = job_.plan.stripes.front();
+      job_.plan.stripes.pop_front();
+      ++job_.running_count;
+      // The size of a stripe is known only afterwards, so each is charged like the previous one.
+      transfer_.throttle_.WaitForBudget(stripe_bytes_);
+      absl::StatusOr<pb::FetchPagesReply> reply = RequestStripe();
+      if (reply.ok()) {
+        // The images may be newer than this node's minimum read point, but not than the source's.
+        transfer_.store_.GetEpochs().AdoptProgress(reply->progress());
+        stripe_bytes_ = reply->contents().size();
+        if (!reply->image_sizes().empty()) return TakeImages(*reply);
+      }
+      HandleStoreResult(reply.status());
+      HEXAD_RETURN_IF_ERROR(reply.status());
+    }
+    return ImageBatch();
+  }
+
+  void HandleStoreResult(const absl::Status& status) override {
+    --job_.running_count;
+    job_.stripe_condition.NotifyAll();
+    if (status.ok()) {
+      transfer_.fetched_bytes_ += stripe_bytes_;
+      job_.copy.transfer->set_copied_bytes(job_.copy.transfer->copied_bytes() + full_stripe_bytes_);
+      return;
+    }
+    spdlog::debug("segment {}: fetching pages from {} failed: {}", job_.copy.segment,
+                  source_.peer->gossip_client.GetAddress(), status.ToString());
+    job_.plan.stripes.push_back(first_page_);
+    if (job_.fastest_peer == source_.peer.get()) job_.fastest_peer = nullptr;
+  }
+
+ private:
+  // Also fails if another source of the job is much faster.
+  absl::StatusOr<pb::FetchPagesReply> RequestStripe() {
+    pb::FetchPagesRequest request;
+    *request.mutable_copy() = CreateCopyReference(job_.copy.segment, source_.description.status().copy_id());
+    request.set_changed_after(job_.copy.page_base.lsn.GetValue());
+    request.set_min_base_lsn(job_.plan.new_base.lsn.GetValue());
+    request.set_first_page_index(first_page_);
+    request.set_page_count(transfer_.options_.transfer_page_count);
+    struct PendingCall {
+      absl::StatusOr<pb::FetchPagesReply> reply;
+      Event finished;
+    };
+    const auto call = std::make_shared<PendingCall>();
+    const TimePoint start_time = GetTime();
+    // `peer` keeps `client` alive.
+    Spawn([call, peer = source_.peer, &client = source_.peer->GetPageClient(loop_index_), request,
+           timeout = transfer_.options_.fetch_timeout] {
+      call->reply = client.CallWithProgressTimeout<pb::FetchPagesReply>(request, timeout);
+      call->finished.Notify();
+    });
+    while (!call->finished.Wait(GetTime() + kSlowSourceCheckPeriod)) {
+      if (job_.fastest_peer == nullptr || job_.fastest_peer == source_.peer.get() ||
+          GetTime() - start_time < kSlowSourceFactor * job_.fastest_stripe_duration) {
+        continue;
+      }
+      RecordProbe("storage.slow_source_abandoned");
+      source_.peer->MarkSlow();
+      return absl::DeadlineExceededError("another source is much faster");
+    }
+    if (call->reply.ok() && !call->reply->contents().empty()) {
+      RecordReply(GetTime() - start_time, call->reply->contents().size());
+    }
+    return std::move(call->reply);
+  }
+
+  void RecordReply(Duration duration, uint64_t bytes) {
+    Job::Speed& speed = job_.speeds[source_.member_index];
+    speed = {speed.duration + duration, speed.bytes + bytes, speed.reply_count + 1};
+    const std::chrono::duration<double> stripe_duration =
+        duration * (static_cast<double>(full_stripe_bytes_) / static_cast<double>(bytes));
+    if (job_.fastest_peer == nullptr || stripe_duration < job_.fastest_stripe_duration) {
+      job_.fastest_peer = source_.peer.get();
+      job_.fastest_stripe_duration = stripe_duration;
+    }
+  }
+
+  PageTransfer& transfer_;
+  Job& job_;
+  const PeerCopy& source_;
+  const size_t loop_index_;
+  const uint64_t full_stripe_bytes_ = transfer_.options_.transfer_page_count * kPageBytes;
+  // Of the last stripe.
+  PageIndex first_page_ = 0;
+  uint64_t stripe_bytes_ = full_stripe_bytes_;
+};
+
+PageTransfer::PageTransfer(CopyStore& store, const StorageOptions& options, std::span<EventLoop* const> transfer_loops,
                            CatchUpThrottle& throttle)
     : store_(store),
       options_(options),
-      background_loop_(background_loop),
+      transfer_loops_(transfer_loops),
       throttle_(throttle),
       transfer_slots_(options.max_transfer_count) {}
 
-bool PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
+PageTransfer::Result PageTransfer::TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources) {
   const DiskSpaceMonitor& space = store_.GetDiskSpace();
-  if (!space.HasSpace(GetSpaceUse(space, copy), kMaxPageImageBytes * options_.transfer_page_count)) return false;
-  if (ShouldWaitForCleaning(store_, copy)) return false;
-  if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return false;
+  if (!space.HasSpace(GetSpaceUse(space, copy), kMaxPageImageBytes * options_.transfer_page_count) ||
+      ShouldWaitForCleaning(store_, copy)) {
+    return Result::kIncomplete;
+  }
+  if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return Result::kQueued;
   // The chain may have grown during the wait.
   const bool is_needed = copy.HasPages() && copy.chain.GetTail() < GetLowestBase(sources).lsn;
   const bool is_complete = is_needed && !copy.IsWritingPages() && RunTransfer(copy, sources);
   transfer_slots_.Release();
-  return is_complete;
+  return is_complete ? Result::kComplete : Result::kIncomplete;
 }
 
 TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) const {
@@ -100,7 +219,11 @@ TransferPlan PageTransfer::PlanTransfer(SegmentCopy& copy, std::span<const PeerC
 bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) {
   const PageWriteLock lock(copy);
   const TimePoint start_time = GetTime();
-  Job job{copy, PlanTransfer(copy, sources), store_.CreatePageWriter(copy, GetSpaceUse(store_.GetDiskSpace(), copy))};
+  Job job{copy, PlanTransfer(copy, sources)};
+  // Each loop may leave a file incomplete, which a node that is short of space would have to clean.
+  const size_t max_loop_count = store_.GetDiskSpace().IsReclaiming() ? 1 : transfer_loops_.size();
+  const size_t loop_count = std::clamp<size_t>(job.plan.stripes.size() / kStripesPerLoop, 1, max_loop_count);
+  PageImport import(store_, copy, transfer_loops_.first(loop_count), GetSpaceUse(store_.GetDiskSpace(), copy));
   // The pages supersede these chunks.
   if (store_.GetDiskSpace().IsReclaiming()) copy.chain.TrimDetachedUpTo(job.plan.new_base.lsn);
   const uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
@@ -108,23 +231,15 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   copy.transfer->set_total_bytes(job.plan.total_stripe_count * stripe_bytes);
   copy.transfer->set_copied_bytes((job.plan.total_stripe_count - job.plan.stripes.size()) * stripe_bytes);
 
-  std::vector<const PeerCopy*> fast_sources;
-  std::vector<const PeerCopy*> slow_sources;
-  for (const PeerCopy& source : sources) (source.peer->IsSlow() ? slow_sources : fast_sources).push_back(&source);
-  for (const auto& group : {fast_sources, slow_sources}) {
-    if (group.empty()) continue;
-    const size_t fiber_count = group.size() * options_.transfer_requests_per_peer;
-    RunConcurrently(fiber_count, fiber_count, [&](size_t index) { FetchStripes(job, *group[index % group.size()]); });
-  }
+  FetchStripes(job, sources, import, loop_count);
 
   // Pages that are newer than the base are valid, so an incomplete transfer stores them too.
-  absl::StatusOr<std::vector<PageFile>> files;
-  RunOnLoop(background_loop_, [&] { files = job.writer.Finish(); });
-  const bool has_all_stripes = job.plan.stripes.empty();
-  bool is_stored = files.ok();
-  if (is_stored && (has_all_stripes || !files->empty())) {
-    is_stored =
-        store_.GetManifests().CommitFetchedPages(copy, *files, has_all_stripes ? job.plan.new_base : ChainPoint());
+  std::vector<PageFile> files;
+  bool is_stored = import.Finish(files).ok();
+  const bool has_all_stripes = is_stored && job.plan.stripes.empty();
+  if (has_all_stripes || !files.empty()) {
+    is_stored &=
+        store_.GetManifests().CommitFetchedPages(copy, files, has_all_stripes ? job.plan.new_base : ChainPoint());
   }
   const bool is_complete = is_stored && has_all_stripes;
   if (is_complete) {
@@ -139,100 +254,34 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   return is_complete;
 }
 
-// Returns at the source's first failure, and leaves that stripe to the others.
-void PageTransfer::FetchStripes(Job& job, const PeerCopy& source) {
-  // The size of a stripe is known only afterwards, so each is charged like the previous one.
-  uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
-  while (job.copy.IsUsable() && (!job.plan.stripes.empty() || job.running_count > 0)) {
-    if (job.plan.stripes.empty()) {
-      job.stripe_condition.Wait();
-      continue;
-    }
-    if (ShouldYieldToMaterializer(store_, job.copy)) return RecordProbe("storage.transfer_yielded");
-    const PageIndex first_page = job.plan.stripes.front();
-    job.plan.stripes.pop_front();
-    ++job.running_count;
-    throttle_.WaitForBudget(stripe_bytes);
-    const absl::StatusOr<uint64_t> received_bytes = FetchStripe(job, source, first_page);
-    --job.running_count;
-    job.stripe_condition.NotifyAll();
-    if (!received_bytes.ok()) {
-      spdlog::debug("segment {}: fetching pages from {} failed: {}", job.copy.segment,
-                    source.peer->page_client.GetAddress(), received_bytes.status().ToString());
-      job.plan.stripes.push_back(first_page);
-      if (job.fastest_peer == source.peer.get()) job.fastest_peer = nullptr;
-      return;
-    }
-    stripe_bytes = *received_bytes;
-    fetched_bytes_ += stripe_bytes;
-    pb::NodeStatus::Transfer& transfer = *job.copy.transfer;
-    transfer.set_copied_bytes(transfer.copied_bytes() + options_.transfer_page_count * kPageBytes);
+void PageTransfer::FetchStripes(Job& job, std::span<const PeerCopy> sources, PageImport& import, size_t loop_count) {
+  std::vector<const PeerCopy*> fast_sources;
+  std::vector<const PeerCopy*> slow_sources;
+  for (const PeerCopy& source : sources) (source.peer->IsSlow() ? slow_sources : fast_sources).push_back(&source);
+  for (const auto& group : {fast_sources, slow_sources}) {
+    if (group.empty()) continue;
+    // Every source gets the same number of connections, and every loop at least one.
+    const size_t connection_count = (loop_count + group.size() - 1) / group.size() * group.size();
+    const size_t fiber_count = connection_count * options_.transfer_requests_per_peer;
+    RunConcurrently(fiber_count, fiber_count, [&](size_t index) {
+      const size_t connection_index = index % connection_count;
+      const size_t loop_index = connection_index % loop_count;
+      StripeSource source(*this, job, *group[connection_index % group.size()], loop_index);
+      import.CopyFrom(source, *EventLoop::GetCurrent(), loop_index).IgnoreError();
+    });
   }
-}
-
-absl::StatusOr<pb::FetchPagesReply> PageTransfer::RequestStripe(Job& job, const PeerCopy& source,
-                                                                const pb::FetchPagesRequest& request) {
-  struct PendingCall {
-    absl::StatusOr<pb::FetchPagesReply> reply;
-    Event finished;
-  };
-  const auto call = std::make_shared<PendingCall>();
-  const TimePoint start_time = GetTime();
-  Spawn(background_loop_, [call, peer = source.peer, request, timeout = options_.fetch_timeout] {
-    call->reply = peer->page_client.CallWithProgressTimeout<pb::FetchPagesReply>(request, timeout);
-    call->finished.Notify();
-  });
-  while (!call->finished.Wait(GetTime() + kSlowSourceCheckPeriod)) {
-    if (job.fastest_peer == nullptr || job.fastest_peer == source.peer.get() ||
-        GetTime() - start_time < kSlowSourceFactor * job.fastest_stripe_duration) {
-      continue;
-    }
-    RecordProbe("storage.slow_source_abandoned");
-    source.peer->MarkSlow();
-    return absl::DeadlineExceededError("another source is much faster");
+  // A short transfer abandons no request, but the next ones should not wait for the same source.
+  double min_seconds_per_byte = std::numeric_limits<double>::infinity();
+  for (const auto& [index, speed] : job.speeds) {
+    min_seconds_per_byte = std::min(min_seconds_per_byte, speed.GetSecondsPerByte());
   }
-  if (call->reply.ok() && !call->reply->images().empty()) {
-    const double stripe_fraction =
-        static_cast<double>(call->reply->ByteSizeLong()) / static_cast<double>(request.page_count() * kPageBytes);
-    const std::chrono::duration<double> stripe_duration = (GetTime() - start_time) / stripe_fraction;
-    if (job.fastest_peer == nullptr || stripe_duration < job.fastest_stripe_duration) {
-      job.fastest_peer = source.peer.get();
-      job.fastest_stripe_duration = stripe_duration;
+  for (const PeerCopy* source : fast_sources) {
+    const auto entry = job.speeds.find(source->member_index);
+    if (entry != job.speeds.end() && entry->second.duration > entry->second.reply_count * kMinSlowRequestDuration &&
+        entry->second.GetSecondsPerByte() > kSlowSourceFactor * min_seconds_per_byte) {
+      source->peer->MarkSlow();
     }
   }
-  return std::move(call->reply);
-}
-
-absl::StatusOr<uint64_t> PageTransfer::FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page) {
-  pb::FetchPagesRequest request;
-  *request.mutable_copy() = CreateCopyReference(job.copy.segment, source.description.status().copy_id());
-  request.set_changed_after(job.copy.page_base.lsn.GetValue());
-  request.set_min_base_lsn(job.plan.new_base.lsn.GetValue());
-  request.set_first_page_index(first_page);
-  request.set_page_count(options_.transfer_page_count);
-
-  HEXAD_ASSIGN_OR_RETURN(pb::FetchPagesReply reply, RequestStripe(job, source, request));
-  uint64_t received_bytes = 0;
-  const auto write_images = [&]() -> absl::Status {
-    // Freed on this loop too.
-    const auto images = std::move(*reply.mutable_images());
-    for (const std::string& image : images) {
-      if (!IsValidPageImage(job.copy.segment, image)) return absl::DataLossError("a page image has a wrong checksum");
-      received_bytes += image.size();
-    }
-    for (const std::string& image : images) {
-      if (job.has_space && !job.writer.AddImage(image)) job.has_space = false;
-      if (!job.has_space) return absl::ResourceExhaustedError("the disk has no space for the pages");
-    }
-    return absl::OkStatus();
-  };
-  absl::Status status;
-  RunOnLoop(background_loop_, [&] { status = write_images(); });
-  // The images may be newer than this node's minimum read point, but not than the source's. A stripe that
-  // found no space has stored some of them.
-  store_.GetEpochs().AdoptProgress(reply.progress());
-  HEXAD_RETURN_IF_ERROR(status);
-  return received_bytes;
 }
 
 }  // namespace hexad::storage

@@ -4,6 +4,7 @@
 
 #include "storage/copy/copy_store.h"
 #include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/page_import.h"
 #include "storage/repair/peer_directory.h"
 
 namespace hexad::storage {
@@ -18,32 +19,31 @@ namespace hexad::storage {
 //
 // Only `max_transfer_count` copies transfer at a time, so each finishes early and a slow link stays usable. A transfer
 // whose sources all fail stores the pages that it has, and the next one resumes there. See
-// journal/decisions/slow_links.md. It belongs to the main loop.
+// journal/decisions/slow_links.md and fast_repair.md. It belongs to the main loop, and only schedules there.
 class PageTransfer {
  public:
-  PageTransfer(CopyStore& store, const StorageOptions& options, EventLoop& background_loop, CatchUpThrottle& throttle);
+  // kQueued: other transfers have taken so long that the sources are outdated.
+  enum class Result { kComplete, kIncomplete, kQueued };
 
-  // Each source's base is above the copy's. Returns false if they all fail, if the copy is busy, or if other
-  // transfers take so long that `sources` is outdated. Suspends.
-  bool TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
+  PageTransfer(CopyStore& store, const StorageOptions& options, std::span<EventLoop* const> transfer_loops,
+               CatchUpThrottle& throttle);
+
+  // Each source's base is above the copy's. Suspends.
+  Result TransferPages(SegmentCopy& copy, std::span<const PeerCopy> sources);
 
   [[nodiscard]] uint64_t GetFetchedBytes() const { return fetched_bytes_; }
 
  private:
   struct Job;
+  class StripeSource;
 
   [[nodiscard]] TransferPlan PlanTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources) const;
   bool RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sources);
-  void FetchStripes(Job& job, const PeerCopy& source);
-  // Also fails if another source of the job is much faster.
-  absl::StatusOr<pb::FetchPagesReply> RequestStripe(Job& job, const PeerCopy& source,
-                                                    const pb::FetchPagesRequest& request);
-  // Returns the size of the images.
-  absl::StatusOr<uint64_t> FetchStripe(Job& job, const PeerCopy& source, PageIndex first_page);
+  void FetchStripes(Job& job, std::span<const PeerCopy> sources, PageImport& import, size_t loop_count);
 
   CopyStore& store_;
   const StorageOptions& options_;
-  EventLoop& background_loop_;
+  const std::span<EventLoop* const> transfer_loops_;
   CatchUpThrottle& throttle_;
   PrioritySemaphore transfer_slots_;
   uint64_t fetched_bytes_ = 0;

@@ -11,12 +11,16 @@ pb::CopyReference CreateCopyReference(uint32_t segment, uint64_t copy_id) {
   return reference;
 }
 
+ImageBatch TakeImages(pb::FetchPagesReply& reply) {
+  return {std::move(*reply.mutable_contents()), {reply.image_sizes().begin(), reply.image_sizes().end()}};
+}
+
 void PeerDirectory::SetPeers(std::span<const pb::NodeRecord> nodes) {
   std::map<std::string, std::shared_ptr<Peer>> peers;
   for (const pb::NodeRecord& node : nodes) {
     std::shared_ptr<Peer> peer = FindPeer(node.name());
     if (peer == nullptr || peer->gossip_client.GetAddress() != node.address()) {
-      peer = std::make_shared<Peer>(network_, *EventLoop::GetCurrent(), background_loop_, node.address());
+      peer = std::make_shared<Peer>(network_, transfer_loops_, node.address());
     }
     peers.emplace(node.name(), std::move(peer));
   }

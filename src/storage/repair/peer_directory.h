@@ -10,22 +10,30 @@
 #include "rpc/rpc_client.h"
 #include "storage/copy/copy_store.h"
 #include "storage/peer.pb.h"
+#include "storage/repair/copy_source.h"
 #include "storage/repair/priority_semaphore.h"
 
 namespace hexad::storage {
 
 // The connections to one other storage node. Each opens on demand.
 struct Peer {
-  Peer(Network& network, EventLoop& main_loop, EventLoop& background_loop, const std::string& address)
-      : gossip_client(network, main_loop, address), page_client(network, background_loop, address) {}
+  Peer(Network& peer_network, std::span<EventLoop* const> loops, const std::string& address)
+      : network(peer_network), transfer_loops(loops), gossip_client(network, *EventLoop::GetCurrent(), address) {}
 
+  // The client on the transfer loop with `loop_index`. Call it on the main loop.
+  RpcClient& GetPageClient(size_t loop_index) {
+    return page_clients.try_emplace(loop_index, network, *transfer_loops[loop_index], gossip_client.GetAddress())
+        .first->second;
+  }
   // One of its recent replies was slow, so other sources should be asked first.
   [[nodiscard]] bool IsSlow() const { return GetTime() < slow_until; }
   void MarkSlow() { slow_until = GetTime() + 30s; }
 
+  Network& network;
+  const std::span<EventLoop* const> transfer_loops;
   RpcClient gossip_client;
   // Separate, so that decrypting pages takes no time from commits, and gossip does not queue behind them.
-  RpcClient page_client;
+  std::map<size_t, RpcClient> page_clients;
   // Bounds the chunks that are queued on `gossip_client`, ahead of comparisons.
   PrioritySemaphore chunk_requests{2};
   // When it last answered a comparison, unless one has failed since.
@@ -54,11 +62,14 @@ struct PeerCopy {
 };
 
 pb::CopyReference CreateCopyReference(uint32_t segment, uint64_t copy_id);
+// Moves the images out of `reply`.
+ImageBatch TakeImages(pb::FetchPagesReply& reply);
 
 // The nodes that share a segment with this one. Use it on the main loop.
 class PeerDirectory {
  public:
-  PeerDirectory(Network& network, EventLoop& background_loop) : network_(network), background_loop_(background_loop) {}
+  PeerDirectory(Network& network, std::span<EventLoop* const> transfer_loops)
+      : network_(network), transfer_loops_(transfer_loops) {}
 
   void SetPeers(std::span<const pb::NodeRecord> nodes);
   // Null for this node, and for one whose address is unknown.
@@ -69,7 +80,7 @@ class PeerDirectory {
 
  private:
   Network& network_;
-  EventLoop& background_loop_;
+  const std::span<EventLoop* const> transfer_loops_;
   std::map<std::string, std::shared_ptr<Peer>> peers_;
 };
 

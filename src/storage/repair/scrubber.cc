@@ -26,6 +26,12 @@ constexpr int kFileReadsPerPeriod = 8;
 // One repair copies at most this many damaged page files, which it frees only at its end.
 constexpr size_t kMaxCopiedFileCount = 4;
 
+uint64_t CountBatchesPerPeriod(CopyStore& store) {
+  uint64_t page_count = 0;
+  for (const auto& [segment, copy] : store.GetCopies()) page_count += copy->pages.GetPageLimit();
+  return 1 + page_count / (store.GetOptions().batch_page_count * store.GetOptions().max_scrub_period_count);
+}
+
 }  // namespace
 
 Scrubber::Scrubber(CopyStore& store, const StorageOptions& options, PeerDirectory& peers)
@@ -39,7 +45,7 @@ void Scrubber::Start() {
       Sleep(options_.scrub_period);
       // An idle node would write no further group.
       if (store_.GetWal().CanLeaveDamagedFile()) store_.GetEpochs().LogReadPoints();
-      VerifyNextPages();
+      for (uint64_t count = CountBatchesPerPeriod(store_); count > 0; --count) VerifyNextPages();
       store_.GetManifests().SetScrubPosition(next_page_);
       for (const CopyPointer& copy : store_.ListCopies()) {
         const bool is_damaged = !copy->damaged_pages.empty() || !copy->pages.GetDamagedFiles().empty();
@@ -206,8 +212,8 @@ std::optional<std::string> Scrubber::FetchPage(const SegmentCopy& copy, PageInde
     if (peer == nullptr || member.log_only() || member.id() == copy.id) continue;
     *request.mutable_copy() = CreateCopyReference(copy.segment, member.id());
     const auto reply = peer->gossip_client.Call<pb::FetchPagesReply>(request, GetTime() + options_.fetch_timeout);
-    if (!reply.ok() || reply->images_size() != 1) continue;
-    const std::string& image = reply->images(0);
+    if (!reply.ok() || reply->image_sizes_size() != 1) continue;
+    const std::string& image = reply->contents();
     if (!IsValidPageImage(copy.segment, image) || GetPageImageHeader(image).page_index != page) continue;
     store_.GetEpochs().AdoptProgress(reply->progress());
     const bool is_invalid = GetPageImageHeader(image).is_invalid;

@@ -1,9 +1,11 @@
 #include "storage/service/copy_exchange.h"
 
+#include <array>
 #include <numeric>
 
 #include "storage/pages/page_builder.h"
 #include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/page_import.h"
 #include "storage/service/volume_service.h"
 
 namespace hexad::storage {
@@ -42,27 +44,15 @@ absl::Status CopyExchange::RunImport(SegmentId segment, uint64_t copy_id, ChainP
   if (copy->IsWritingPages()) return MakeError(absl::StatusCode::kAborted, "segment {} is being filled", segment);
 
   const PageWriteLock lock(*copy);
-  PageFileWriter writer = store_.CreatePageWriter(*copy, SpaceUse::kNewCopy);
-  absl::StatusOr<std::vector<std::string>> images;
-  absl::Status status;
-  do {
-    RunOnLoop(source_loop, [&] { images = source.FetchImages(); });
-    status = copy->IsUsable() ? images.status() : absl::UnavailableError("the copy has been removed");
-    if (!status.ok()) break;
-    RunOnLoop(background_loop_, [&] {
-      if (std::ranges::all_of(*images, [&](const std::string& image) { return writer.AddImage(image); })) return;
-      status = MakeError(absl::StatusCode::kResourceExhausted, "the disk has no space for segment {}", segment);
-    });
-  } while (status.ok() && !images->empty());
-
-  absl::StatusOr<std::vector<PageFile>> files;
-  RunOnLoop(background_loop_, [&] {
-    if (!status.ok()) return writer.Discard();
-    files = writer.Finish();
-    status = files.status();
-  });
-  HEXAD_RETURN_IF_ERROR(status);
-  store_.GetManifests().CommitPages(*copy, *files, base);
+  const std::array loops = {&transfer_loop_};
+  PageImport import(store_, *copy, loops, SpaceUse::kNewCopy);
+  if (const absl::Status status = import.CopyFrom(source, source_loop, 0); !status.ok()) {
+    import.Discard();
+    return status;
+  }
+  std::vector<PageFile> files;
+  HEXAD_RETURN_IF_ERROR(import.Finish(files));
+  store_.GetManifests().CommitPages(*copy, files, base);
   return absl::OkStatus();
 }
 

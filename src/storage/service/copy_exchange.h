@@ -19,8 +19,8 @@ class VolumeService;
 // any loop, and suspend.
 class CopyExchange {
  public:
-  CopyExchange(CopyStore& store, VolumeService& volume_service, CatchUpThrottle& throttle, EventLoop& background_loop)
-      : store_(store), volume_service_(volume_service), throttle_(throttle), background_loop_(background_loop) {}
+  CopyExchange(CopyStore& store, VolumeService& volume_service, CatchUpThrottle& throttle, EventLoop& transfer_loop)
+      : store_(store), volume_service_(volume_service), throttle_(throttle), transfer_loop_(transfer_loop) {}
 
   // Returns some consecutive pages from `first_page` on, or none after the last written one. Each has every record up
   // to the version's snapshot, and may be newer. It holds no read point, and yields to commits.
@@ -37,7 +37,7 @@ class CopyExchange {
   VolumeService& volume_service_;
   CatchUpThrottle& throttle_;
   EventLoop& main_loop_ = *EventLoop::GetCurrent();
-  EventLoop& background_loop_;
+  EventLoop& transfer_loop_;
 };
 
 }  // namespace hexad::storage

@@ -87,6 +87,7 @@ void DrawStorageOptions(Random& random, storage::StorageOptions& options) {
   options.retained_wal_bytes = random.DrawChoice({0 * kKiB, 128 * kKiB, 4096 * kKiB});
   options.max_fetch_chunk_count = random.DrawChoice({2, 32});
   options.transfer_page_count = random.DrawChoice({2, 8});
+  options.min_page_offer_bytes = random.DrawChoice({16 * kKiB, 256 * kKiB, 8192 * kKiB});
   options.comparison_timeout = 300ms;
   options.fetch_timeout = 1s;
   options.metadata_timeout = 500ms;

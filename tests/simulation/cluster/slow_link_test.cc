@@ -328,7 +328,7 @@ TEST_F(SlowLinkTest, PageTransferLeavesASlowSource) {
 
 // A request for chunks is never abandoned, so one that goes to a slow source delays the repair. See
 // journal/bugs/slow_source_delays_repair.md.
-TEST(KnownIssueTest, DISABLED_NewCopyFetchesLogAfterWaitingForTransferSlot) {
+TEST(TransferSlotTest, NewCopyWaitsForSlotInsteadOfFetchingLog) {
   ExpectRequirement([](uint64_t seed, bool has_slow_link) {
     SlowLinkScenario scenario(seed);
     scenario.configuration_.storage.retained_wal_bytes = 4 * kVolumeBytes;

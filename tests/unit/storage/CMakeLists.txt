@@ -24,6 +24,7 @@ hexad_add_test(storage_test
     pages/match_reuse_test.cc
     pages/page_cache_test.cc
     repair/gossip_test.cc
+    repair/page_transfer_test.cc
     repair/priority_semaphore_test.cc
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)

@@ -84,7 +84,7 @@ class DamagedFilesTest : public testing::Test, protected TestCluster {
     request.set_first_page_index(kPage);
     request.set_page_count(1);
     HEXAD_ASSIGN_OR_RETURN(const pb::FetchPagesReply reply, Call<pb::FetchPagesReply>(node, request));
-    return reply.images(0);
+    return reply.contents();
   }
 
   // Leaves node 0 with the image of "old1" where it has written that of "new2".

@@ -264,7 +264,7 @@ TEST_F(DeltaFilesTest, PageWithALongChainOrAnInitializationIsStoredEarly) {
     request.set_page_count(1);
     for (const PageIndex page : {kHotPage, kColdPage, kPageCount + 2}) {
       request.set_first_page_index(page);
-      EXPECT_EQ(Call<pb::FetchPagesReply>(0, request).value().images_size(), page == kColdPage ? 0 : 1) << page;
+      EXPECT_EQ(Call<pb::FetchPagesReply>(0, request).value().image_sizes_size(), page == kColdPage ? 0 : 1) << page;
     }
     EXPECT_EQ(DescribeCopy(0).base_lsn(), 0);
   });

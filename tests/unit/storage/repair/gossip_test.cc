@@ -369,6 +369,20 @@ TEST_F(GossipTest, ScrubberRepairsAPageThatNobodyReads) {
   });
 }
 
+TEST_F(GossipTest, ScrubPassEndsWithinItsPeriodCount) {
+  GetOptions().max_scrub_period_count = 2;
+  RunTest([&] {
+    CommitChunks(kVoters, 50);
+    Sleep(2 * GetOptions().max_redo_age);
+    // After the first repair, only the next pass reaches that page again.
+    for (uint64_t repair_count = 1; repair_count <= 2; ++repair_count) {
+      GetMachine(0).GetDisk().CorruptByte(ListFiles(0, "pages-").back(), 12);
+      EXPECT_TRUE(WaitUntil([&] { return GetProbeCount("storage.page_repaired") == repair_count; },
+                            5 * GetOptions().scrub_period));
+    }
+  });
+}
+
 TEST(MembershipSnapshotTest, OnlyNewerSnapshotForThisNodeDeletesCopy) {
   TestCluster cluster;
   cluster.RunTest([&] {
