@@ -36,6 +36,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
+- [Repair in seconds](decisions/fast_repair.md)
 - [A planner that stores its operations](decisions/replacement_planner.md)
 - [A storage node's reads](decisions/node_reads.md)
 - [Old disks](decisions/old_disks.md)
@@ -193,6 +194,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
+- [An urgent repair replayed 423 MiB of redo for 16 MiB of pages](bugs/urgent_repair_replays_held_redo.md)
 - [A past delivery fault delayed repairs for minutes](bugs/delivery_backoff_delays_repair.md)
 - [A delivery fault of the only spare node blocked an urgent repair](bugs/delivery_fault_blocks_urgent_repair.md)
 - [A drain kept writes refused, and the status did not name it](bugs/drain_blocks_urgent_repair.md)

@@ -1,0 +1,11 @@
+# An urgent repair replayed 423 MiB of redo for 16 MiB of pages
+
+**Found by** `quorum/snapshot_blocks_urgent_repair` on an overloaded machine: commits stopped for 29 s, where it allows 20 s.
+
+**Cause.** A snapshot held 416 MiB of redo for a table of 16 MiB. The sources' pages were older than that redo, so the new copy fetched all of it:
+2 MiB at a time, through its WAL, its index and its materializer. The writer released the snapshot only as fast as the new copy ran out of space, and nothing
+made the sources offer newer pages. That took 4 s of the 5 s on a free machine, and grew with the machine's load.
+
+**Fix.** A source [offers pages](../decisions/fast_repair.md) as of the minimum read point, built from its memory, once they cost less than the redo.
+
+**Test.** `CatchUpOfferTest.NewCopyFetchesBuiltPagesInsteadOfLongBacklog`.
