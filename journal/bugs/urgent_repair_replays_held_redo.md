@@ -7,5 +7,6 @@
 made the sources offer newer pages. That took 4 s of the 5 s on a free machine, and grew with the machine's load.
 
 **Fix.** A source [offers pages](../decisions/fast_repair.md) as of the minimum read point, built from its memory, once they cost less than the redo.
+If a snapshot holds that point, an urgent new copy asks the writer to [pin](../decisions/pinned_snapshots.md) it at once.
 
-**Test.** `CatchUpOfferTest.NewCopyFetchesBuiltPagesInsteadOfLongBacklog`.
+**Tests.** `CatchUpOfferTest`.

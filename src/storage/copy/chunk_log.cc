@@ -65,7 +65,8 @@ void ChunkLog::SampleCommitLatency(Lsn chunk_end) {
   const TimePoint now = GetTime();
   // A longer time is a pause of the load, or an outage.
   if (timed_lsn_ != Lsn() && now - timed_arrival_time_ < kMaxCommitLatency) {
-    commit_latency_ += (now - timed_arrival_time_ - commit_latency_) / kLatencySampleCount;
+    commit_latency_ +=
+        (now - timed_arrival_time_ - commit_latency_) / (commit_latency_ == 0ns ? 1 : kLatencySampleCount);
   }
   timed_lsn_ = chunk_end;
   timed_arrival_time_ = now;

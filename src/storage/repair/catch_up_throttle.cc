@@ -15,10 +15,12 @@ constexpr double kIncreaseFactor = 1.3;
 constexpr double kDecreaseFactor = 0.8;
 // After this long without a request, the latencies are those of the load alone.
 constexpr Duration kIdleDuration = 2s;
+// The rate then stays at its floor for this long. A node that had no copy has measured no latency yet.
+constexpr Duration kBaselineDuration = 70ms;
 // A latency may rise to twice its baseline and by this much more, which no client notices.
 constexpr Duration kLatencyMargin = 1ms;
 // A baseline follows a changed load over this many adjustments.
-constexpr int kBaselineSampleCount = 64;
+constexpr int kBaselineSampleCount = 32;
 // Budget that late timers have left unused stays available for this long.
 constexpr Duration kMaxCredit = 2ms;
 
@@ -48,8 +50,12 @@ void CatchUpThrottle::WaitForBudget(uint64_t bytes) {
 void CatchUpThrottle::AdjustRate() {
   const std::array latencies = {store_.GetWal().GetWriteLatency(), store_.GetChunkLog().GetCommitLatency()};
   if (std::exchange(adjustment_time_, GetTime()) < GetTime() - kIdleDuration) {
-    baseline_latencies_ = latencies;
     bytes_per_second_ = min_bytes_per_second_;
+    baseline_end_time_ = GetTime() + kBaselineDuration;
+  }
+  if (GetTime() < baseline_end_time_) {
+    baseline_latencies_ = latencies;
+    return;
   }
   bool is_congested = false;
   for (size_t index = 0; index < latencies.size(); ++index) {

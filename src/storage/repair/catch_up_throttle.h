@@ -10,7 +10,7 @@ namespace hexad::storage {
 
 // Makes catching up yield to commits. While VDL advances, it admits requests evenly spaced, at a rate that follows two
 // latencies: that of the node's WAL writes, and that of commits. The rate rises while both stay within about twice
-// their values from before the first request, and otherwise falls, but never below `min_transfer_bytes_per_second`.
+// their values at the first requests, and otherwise falls, but never below `min_transfer_bytes_per_second`.
 // When VDL stands still, commits may be waiting for this very node, and there is no limit.
 // Use it on the main loop. See journal/decisions/fast_repair.md.
 class CatchUpThrottle {
@@ -30,6 +30,7 @@ class CatchUpThrottle {
   double bytes_per_second_;
   // Of WAL writes and of commits.
   std::array<Duration, 2> baseline_latencies_{};
+  TimePoint baseline_end_time_;
   TimePoint adjustment_time_ = TimePoint::min();
   // A request has waited since `adjustment_time_`.
   bool is_limiting_ = false;

@@ -462,6 +462,10 @@ std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule,
   const auto is_offered = [&](pb::CopyDescription::Offer offer) {
     return std::ranges::any_of(peers, [&](const PeerCopy& peer) { return peer.description.offer() == offer; });
   };
+  if (copy.state.IsFilling() && !copy.IsOptional() &&
+      std::ranges::any_of(peers, [](const PeerCopy& peer) { return peer.description.is_offer_held(); })) {
+    copy.pin_request_deadline = GetTime() + options_.gossip_period;
+  }
   // A new copy needs every page. The log may hold them too, but in far more reads: one for each batch ever committed.
   if ((copy.state.IsFilling() && copy.chain.GetBase() == Lsn()) || is_offered(pb::CopyDescription::PAGES)) {
     // A request for chunks is never abandoned, so one to a slow source would take longer than the wait for a slot.
@@ -487,12 +491,9 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_segment(copy.segment);
   range.set_copy_id(source.description.status().copy_id());
   DiskSpaceMonitor& space = store_.GetDiskSpace();
-  // Once the minimum read point has passed the tail, the next round may get an offer of pages.
-  const uint64_t max_fetched_bytes = fetched_bytes_ + options_.min_page_offer_bytes;
-  const auto awaits_offer = [&] {
-    return source.description.is_offer_held() && fetched_bytes_ > max_fetched_bytes &&
-           store_.GetEpochs().GetMinReadPoint() > copy.chain.GetTail();
-  };
+  // The next round may get an offer of pages, or find that the copy is urgent.
+  const uint64_t max_fetched_bytes = fetched_bytes_ + options_.min_page_offer_bytes / 4;
+  const auto awaits_offer = [&] { return source.description.is_offer_held() && fetched_bytes_ > max_fetched_bytes; };
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !awaits_offer() &&
          !materializer_.IsOverloaded() && !materializer_.IsBacklogAtDiskLimit() &&
          space.HasSpace(space.GetCatchUpUse(copy.IsOptional() ? SpaceUse::kOptionalCopy : SpaceUse::kGossip))) {

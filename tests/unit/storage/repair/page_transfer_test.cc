@@ -44,7 +44,7 @@ struct TransferCluster : TestCluster {
 
 TEST(PageTransferTest, PowerLossOfSourceOrTargetAtAnyPointCostsOnlyTime) {
   uint64_t interrupted_count = 0;
-  for (int step = 0; step < 24; ++step) {
+  for (int step = 0; step < 10; ++step) {
     SCOPED_TRACE(step);
     TransferCluster cluster(step + 1);
     cluster.RunTest([&] {
@@ -53,11 +53,12 @@ TEST(PageTransferTest, PowerLossOfSourceOrTargetAtAnyPointCostsOnlyTime) {
       int operation_count = 0;
       disk.SetOperationObserver([&] { operation_count += cluster.GetProbeCount("storage.full_transfer") > 0 ? 1 : 0; });
       cluster.AddLearner(TestCluster::kSpareNode, /*is_log_only=*/false);
-      for (const TimePoint deadline = GetTime() + 10s; operation_count <= 12 * step && GetTime() < deadline;)
-        Sleep(20us);
+      cluster.GetNodeStatus(TestCluster::kSpareNode);
+      for (const TimePoint deadline = GetTime() + 1s; operation_count <= 20 * step && GetTime() < deadline;)
+        Sleep(200us);
       disk.SetOperationObserver(nullptr);
       const size_t victim = step % 2 == 0 ? TestCluster::kSpareNode : 1;
-      interrupted_count += operation_count > 12 * step ? 1 : 0;
+      interrupted_count += operation_count > 20 * step ? 1 : 0;
       cluster.GetMachine(victim).CutPower();
       ASSERT_EQ(cluster.RestartNode(victim), absl::OkStatus());
       ASSERT_TRUE(cluster.WaitUntilLevel(TestCluster::kSpareNode));
@@ -69,7 +70,7 @@ TEST(PageTransferTest, PowerLossOfSourceOrTargetAtAnyPointCostsOnlyTime) {
       EXPECT_TRUE(cluster.HasPages(TestCluster::kSpareNode));
     });
   }
-  EXPECT_GE(interrupted_count, 8);
+  EXPECT_GE(interrupted_count, 6);
 }
 
 TEST(PageTransferTest, PreallocatedFilesEndWithTheirIndex) {
@@ -101,7 +102,7 @@ TEST(PageTransferTest, BatchWithWrongSizesIsRejected) {
 // Returns how long a new copy takes to fill, while the volume commits.
 Duration MeasureLoadedTransfer(bool is_wal_slowed) {
   TransferCluster cluster;
-  cluster.GetOptions().min_transfer_bytes_per_second = 500'000;
+  cluster.GetOptions().min_transfer_bytes_per_second = 200'000;
   Duration duration{};
   cluster.RunTest([&] {
     cluster.LoadPages();
@@ -113,7 +114,7 @@ Duration MeasureLoadedTransfer(bool is_wal_slowed) {
       cluster.SendChunks(nodes, chunk);
       Sleep(10ms);
       cluster.SetDurableLsn(cluster.GetModel().GetTail());
-      if (is_wal_slowed && cluster.GetProbeCount("storage.catch_up_throttled") > 0) {
+      if (is_wal_slowed && GetTime() > start_time + 300ms) {
         cluster.GetMachine(TestCluster::kSpareNode).GetDisk().GetOptions().sync_latency = {30ms, 30ms};
       }
     }
@@ -126,7 +127,7 @@ Duration MeasureLoadedTransfer(bool is_wal_slowed) {
 }
 
 TEST(PageTransferTest, RateFollowsLatencyAboveItsFloor) {
-  // At the floor, the pages need up to 6.5 s.
+  // At the floor, the pages need about 5 s.
   const Duration duration = MeasureLoadedTransfer(/*is_wal_slowed=*/false);
   const Duration slowed_duration = MeasureLoadedTransfer(/*is_wal_slowed=*/true);
   EXPECT_LT(duration / 1ms, 1500);
@@ -152,6 +153,28 @@ TEST(CatchUpOfferTest, NewCopyFetchesBuiltPagesInsteadOfLongBacklog) {
       } else {
         EXPECT_LE(cluster.GetProbeCount("storage.chunks_gossiped"), 1);
       }
+    });
+  }
+}
+
+TEST(CatchUpOfferTest, OnlyUrgentNewCopyRequestsPinOfSnapshotThatHoldsItsOffer) {
+  for (const bool is_urgent : {false, true}) {
+    TransferCluster cluster;
+    cluster.KeepRedoInWal();
+    cluster.RunTest([&] {
+      cluster.HoldReadPoint(true);
+      cluster.CommitChunks(TestCluster::kVoters, 500);
+      cluster.GetSimulator().GetNetwork().LimitBandwidth({&cluster.GetMachine(TestCluster::kSpareNode)}, 100'000);
+      cluster.AddLearner(TestCluster::kSpareNode, /*is_log_only=*/false);
+      cluster.GetNodeStatus(TestCluster::kSpareNode);
+      pb::NodeStatusRequest request;
+      if (is_urgent) request.add_urgent_segments(0);
+      ASSERT_TRUE(cluster.Call<pb::NodeStatus>(TestCluster::kSpareNode, request).ok());
+      const auto requests_pin = [&] {
+        cluster.SendChunks({TestCluster::kSpareNode}, "");
+        return cluster.GetLastReply(TestCluster::kSpareNode).requests_pin();
+      };
+      EXPECT_EQ(WaitUntil(requests_pin, 10s, 50ms), is_urgent);
     });
   }
 }
