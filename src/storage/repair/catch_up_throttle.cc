@@ -15,8 +15,8 @@ constexpr double kIncreaseFactor = 1.3;
 constexpr double kDecreaseFactor = 0.8;
 // After this long without a request, the latencies are those of the load alone.
 constexpr Duration kIdleDuration = 2s;
-// The rate then stays at its floor for this long. A node that had no copy has measured no latency yet.
-constexpr Duration kBaselineDuration = 70ms;
+// The rate then stays at its floor for this many adjustments. A node that had no copy has measured no latency yet.
+constexpr uint64_t kBaselineAdjustmentCount = 3;
 // A latency may rise to twice its baseline and by this much more, which no client notices.
 constexpr Duration kLatencyMargin = 1ms;
 // A baseline follows a changed load over this many adjustments.
@@ -51,15 +51,16 @@ void CatchUpThrottle::AdjustRate() {
   const std::array latencies = {store_.GetWal().GetWriteLatency(), store_.GetChunkLog().GetCommitLatency()};
   if (std::exchange(adjustment_time_, GetTime()) < GetTime() - kIdleDuration) {
     bytes_per_second_ = min_bytes_per_second_;
-    baseline_end_time_ = GetTime() + kBaselineDuration;
+    adjustment_count_ = 0;
   }
-  if (GetTime() < baseline_end_time_) {
+  if (++adjustment_count_ <= kBaselineAdjustmentCount) {
     baseline_latencies_ = latencies;
     return;
   }
   bool is_congested = false;
   for (size_t index = 0; index < latencies.size(); ++index) {
     Duration& baseline = baseline_latencies_[index];
+    if (baseline == 0ns) baseline = latencies[index];
     is_congested |= latencies[index] > 2 * baseline + kLatencyMargin;
     // At the lowest rate, a higher latency is the load's own.
     if (latencies[index] < baseline || bytes_per_second_ <= min_bytes_per_second_) {

@@ -30,7 +30,8 @@ class CatchUpThrottle {
   double bytes_per_second_;
   // Of WAL writes and of commits.
   std::array<Duration, 2> baseline_latencies_{};
-  TimePoint baseline_end_time_;
+  // Since the last idle time.
+  uint64_t adjustment_count_ = 0;
   TimePoint adjustment_time_ = TimePoint::min();
   // A request has waited since `adjustment_time_`.
   bool is_limiting_ = false;

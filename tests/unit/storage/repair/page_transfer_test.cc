@@ -114,7 +114,7 @@ Duration MeasureLoadedTransfer(bool is_wal_slowed) {
       cluster.SendChunks(nodes, chunk);
       Sleep(10ms);
       cluster.SetDurableLsn(cluster.GetModel().GetTail());
-      if (is_wal_slowed && GetTime() > start_time + 300ms) {
+      if (is_wal_slowed && GetTime() > start_time + 400ms) {
         cluster.GetMachine(TestCluster::kSpareNode).GetDisk().GetOptions().sync_latency = {30ms, 30ms};
       }
     }
@@ -127,11 +127,11 @@ Duration MeasureLoadedTransfer(bool is_wal_slowed) {
 }
 
 TEST(PageTransferTest, RateFollowsLatencyAboveItsFloor) {
-  // At the floor, the pages need about 5 s.
+  // At the floor, the pages need about 15 s.
   const Duration duration = MeasureLoadedTransfer(/*is_wal_slowed=*/false);
   const Duration slowed_duration = MeasureLoadedTransfer(/*is_wal_slowed=*/true);
   EXPECT_LT(duration / 1ms, 1500);
-  EXPECT_GT(slowed_duration / 1ms, 2 * duration / 1ms);
+  EXPECT_GT(slowed_duration / 1ms, duration / 1ms + 1000);
   EXPECT_LT(slowed_duration / 1ms, 8000);
 }
 
