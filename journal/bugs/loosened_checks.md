@@ -18,7 +18,7 @@
 | `verify_volume` in the promise check | "snapshot too old" ended its retries under load | A verification that completes, and one that passes after a report of corrupted files |
 | Two `SlowLinkTest` scenarios of a large commit | 900 KiB/s, at which the relayed one passed without its fix | 600 KiB/s, at which [each fails without its fix](slow_link_blocks_large_commit.md) |
 | `cases/core/large_commit_fails_above_stated_bandwidth` | b8464bb deleted it, and had no test for its own change | A commit of 16 MB at 10 Mbit/s for each node. That change has a `SlowLinkTest` scenario, and slower links an expected failure |
-| `cases/core/slow_source_delays_repair` | A repair of 30 s | The original 10 s. Repeating it showed [another bug](slow_source_delays_repair.md#a-new-copy-fetches-the-log-instead-open), so it is a known issue that shows only in a race |
+| `cases/core/slow_source_delays_repair` | A repair of 30 s | The original 10 s. Repeating it showed [another bug](slow_source_delays_repair.md#a-new-copy-fetches-the-log-instead), so it is a known issue that shows only in a race |
 
 ## Errors in the simulator
 

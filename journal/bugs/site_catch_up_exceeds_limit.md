@@ -10,4 +10,6 @@
 the peers' bases are up to `max_redo_age` old, and two runs took 103 and 120 s, against 84 s in one without it. The machine's other load
 differed between them. Lifting the throttle after some time was rejected: without it, commits at 600 nodes fell to a third of their rate.
 
-**Test.** KnownIssue.CatchUpUnderLoadExceedsTwoMinutes, on slow simulated disks, is expected to fail.
+**Fix.** The sources now [offer deltas or pages](../decisions/fast_repair.md) from memory, and the rate has a floor.
+
+**Test.** `SlowDiskCatchUpTest`, on slow simulated disks.

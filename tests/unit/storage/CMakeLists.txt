@@ -2,7 +2,6 @@ hexad_add_test(storage_test
   SOURCES
     damaged_files_test.cc
     disk_errors_test.cc
-    catch_up_known_issue_test.cc
     disk_space_test.cc
     fetch_limit_test.cc
     file_remover_test.cc
@@ -27,10 +26,11 @@ hexad_add_test(storage_test
     repair/gossip_test.cc
     repair/page_transfer_test.cc
     repair/priority_semaphore_test.cc
+    repair/slow_disk_catch_up_test.cc
     wal/wal_test.cc
   LIBRARIES hexad_storage hexad_simulation)
 hexad_add_known_issues(storage_test
-  CatchUpUnderLoadExceedsTwoMinutes FilledNodeCannotMaterializeBacklog LowNodeCannotCleanLargePageFiles)
+  FilledNodeCannotMaterializeBacklog LowNodeCannotCleanLargePageFiles)
 add_test(NAME KnownIssue.TransfersRepeatOnSmallDisk
   COMMAND storage_test --gtest_also_run_disabled_tests --gtest_filter=*AlthoughItExhaustsTheNode)
 set_tests_properties(KnownIssue.TransfersRepeatOnSmallDisk PROPERTIES PASS_REGULAR_EXPRESSION "the copy has not caught up")
