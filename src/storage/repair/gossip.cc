@@ -492,7 +492,7 @@ absl::Status Gossip::FetchChunks(SegmentCopy& copy, const PeerCopy& source) {
   range.set_copy_id(source.description.status().copy_id());
   DiskSpaceMonitor& space = store_.GetDiskSpace();
   // The next round may get an offer of pages, or find that the copy is urgent.
-  const uint64_t max_fetched_bytes = fetched_bytes_ + options_.min_page_offer_bytes / 4;
+  const uint64_t max_fetched_bytes = fetched_bytes_ + options_.min_page_offer_bytes / 2;
   const auto awaits_offer = [&] { return source.description.is_offer_held() && fetched_bytes_ > max_fetched_bytes; };
   while (copy.IsUsable() && copy.chain.GetTail() < source.GetScl() && !awaits_offer() &&
          !materializer_.IsOverloaded() && !materializer_.IsBacklogAtDiskLimit() &&

@@ -162,6 +162,8 @@ TEST(CatchUpOfferTest, OnlyUrgentNewCopyRequestsPinOfSnapshotThatHoldsItsOffer) 
     TransferCluster cluster;
     cluster.KeepRedoInWal();
     cluster.RunTest([&] {
+      // The first offer is then one of pages.
+      cluster.CommitChunks(TestCluster::kVoters, 100);
       cluster.HoldReadPoint(true);
       cluster.CommitChunks(TestCluster::kVoters, 500);
       cluster.GetSimulator().GetNetwork().LimitBandwidth({&cluster.GetMachine(TestCluster::kSpareNode)}, 100'000);
