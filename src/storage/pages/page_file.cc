@@ -121,7 +121,7 @@ void PageFileWriter::WriteBlocks(Output& output) {
     RecordStatus(file.status(), output.name);
     if (file.ok()) output.file = *std::move(file);
     // If the disk is full, the writes find that too.
-    if (file.ok() && resources_.preallocates) output.file->Allocate(options_.max_page_file_bytes).IgnoreError();
+    if (status_.ok() && resources_.preallocates) output.file->Allocate(options_.max_page_file_bytes).IgnoreError();
   }
   if (status_.ok()) RecordStatus(output.file->Write({&request, 1}), output.name);
   // A complete file joins the cache at once, because a transfer writes hundreds.
