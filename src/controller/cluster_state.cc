@@ -41,10 +41,10 @@ MemberSet SelectCopies(const QuorumRule& rule, const google::protobuf::RepeatedP
 
 bool HasKnownScl(pb::CopyState state) { return state == pb::COPY_READY || state == pb::COPY_UNVERIFIED; }
 
-// Changes whenever a copy's SCL or a transfer advances.
+// Changes whenever a copy's SCL, a fetch or a transfer advances.
 uint64_t SumProgress(const pb::NodeStatus& status) {
   uint64_t sum = 0;
-  for (const pb::CopyStatus& copy : status.copies()) sum += copy.scl();
+  for (const pb::CopyStatus& copy : status.copies()) sum += copy.scl() + copy.fetch_progress_count();
   for (const pb::NodeStatus::Transfer& transfer : status.transfers()) sum += transfer.copied_bytes();
   return sum;
 }
