@@ -45,10 +45,12 @@ hexad_add_library(storage
     pages/page_store.cc
     pages/pinned_pages.cc
     pages/redo_application.cc
+    repair/catch_up_offer.cc
     repair/catch_up_throttle.cc
     repair/delta_transfer.cc
     repair/file_check.cc
     repair/gossip.cc
+    repair/page_import.cc
     repair/page_shrinker.cc
     repair/page_transfer.cc
     repair/peer_directory.cc
@@ -59,6 +61,7 @@ hexad_add_library(storage
     service/chunk_subscription.cc
     service/log_distributor.cc
     service/copy_exchange.cc
+    service/page_service.cc
     service/peer_service.cc
     service/volume_service.cc
     wal/wal.cc

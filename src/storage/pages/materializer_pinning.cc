@@ -31,6 +31,8 @@ void Materializer::LimitPinnedPages() {
   should_request_pin_ =
       static_cast<double>(backlog_.held_bytes) > kPinRequestRatio * static_cast<double>(options_.redo_memory_bytes) &&
       free_quota_bytes > static_cast<int64_t>(store_.GetLivePageBytes() + backlog_.total_bytes);
+  should_request_pin_ |= std::ranges::any_of(
+      store_.GetCopies(), [](const auto& entry) { return GetTime() < entry.second->pin_request_deadline; });
 }
 
 void Materializer::ExpireSnapshots(Lsn last_lsn) {

@@ -71,7 +71,7 @@ hexad_add_known_issues(simulated_cluster_test
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController
   RepairWaitsForDeclareLostAfterReboots RepairWaitsIfAllLogOnlyVotersLag
-  NewCopyFetchesLogAfterWaitingForTransferSlot RestoredEtcdDelaysFailover
+  RestoredEtcdDelaysFailover
   StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
   WritesWaitForTransferOfWholeSegment OverloadTimesOutEveryCommit)
 # With about one seed in eight, a commit still gets through.
