@@ -9,6 +9,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Append relays](decisions/append_relays.md)
 - [What a certificate permits](decisions/authorization.md)
 - [Backup and restore](decisions/backup.md)
+- [Rebuilding etcd from the storage nodes](decisions/metadata_rebuild.md)
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
 - [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)

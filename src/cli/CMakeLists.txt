@@ -11,6 +11,7 @@ hexad_add_library(cli
     declare_lost_command.cc
     local_commands.cc
     member_commands.cc
+    metadata_command.cc
     node_commands.cc
     recover_command.cc
     user_commands.cc

@@ -23,6 +23,7 @@ void AddCheckDiskCommand(CLI::App& node_group);
 void AddDeclareLostCommand(CLI::App& node_group);
 void AddRecoverCommand(CLI::App& app);
 void AddMemberCommands(CLI::App& app);
+void AddMetadataCommand(CLI::App& app);
 void AddUserCommands(CLI::App& app);
 void AddBackupCommands(CLI::App& app);
 // Adds --restore-from and its companions, and returns it. `request` outlives the command.
@@ -50,6 +51,9 @@ CLI::App& AddVerifyCommand(CLI::App& app);
 // etcd's peer port checks no revocations, so a revoked member gives up its identity, as in `hexad member replace`.
 // `name` is an etcd member, or is not in the cluster file. Throws CommandError if it still votes.
 void RemoveRevokedVoter(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name);
+
+// The storage nodes and etcd members that `targets` name, directly or as site-NAME, each once. Throws CommandError.
+ProcessList ResolveDiskTargets(const ClusterConfig& config, const std::vector<std::string>& targets);
 
 // Tells the operator how to start `process` on its host.
 void PrintStartInstruction(const ClusterDirectory& cluster, const ProcessConfig& process);

@@ -9,25 +9,6 @@
 namespace hexad::cli {
 namespace {
 
-// The processes with a disk that `targets` name, each once.
-ProcessList ResolveTargets(const ClusterConfig& config, const std::vector<std::string>& targets) {
-  ProcessList processes;
-  for (const std::string& target : targets) {
-    bool has_match = false;
-    for (const ProcessConfig& process : config.processes) {
-      if (process.kind != ProcessKind::kStorage && process.kind != ProcessKind::kEtcd) continue;
-      if (process.name != target && "site-" + process.site != target) continue;
-      has_match = true;
-      if (std::ranges::count(processes, &process) == 0) processes.push_back(&process);
-    }
-    if (!has_match) {
-      throw CommandError("TARGET: expected a storage node, an etcd member or a site such as site-{}, got {:?}",
-                         config.ListSites().front(), target);
-    }
-  }
-  return processes;
-}
-
 // Throws if a process that `targets` requires to be down answers. Its disk is not lost, so the target is mistyped or
 // the outage has ended. A site's etcd members may have outlived its storage nodes, and are only dropped from
 // `member_names`.
@@ -68,7 +49,7 @@ void DeclareStorageNodesLost(ClusterClient& client, const ProcessList& nodes) {
 void DeclareLost(ClusterClient& client, const std::vector<std::string>& targets) {
   ProcessList nodes;
   std::vector<std::string> member_names;
-  for (const ProcessConfig* process : ResolveTargets(client.GetConfig(), targets)) {
+  for (const ProcessConfig* process : ResolveDiskTargets(client.GetConfig(), targets)) {
     if (process->kind == ProcessKind::kStorage) nodes.push_back(process);
     if (process->kind == ProcessKind::kEtcd) member_names.push_back(process->name);
   }
@@ -79,6 +60,24 @@ void DeclareLost(ClusterClient& client, const std::vector<std::string>& targets)
 }
 
 }  // namespace
+
+ProcessList ResolveDiskTargets(const ClusterConfig& config, const std::vector<std::string>& targets) {
+  ProcessList processes;
+  for (const std::string& target : targets) {
+    bool has_match = false;
+    for (const ProcessConfig& process : config.processes) {
+      if (process.kind != ProcessKind::kStorage && process.kind != ProcessKind::kEtcd) continue;
+      if (process.name != target && "site-" + process.site != target) continue;
+      has_match = true;
+      if (std::ranges::count(processes, &process) == 0) processes.push_back(&process);
+    }
+    if (!has_match) {
+      throw CommandError("TARGET: expected a storage node, an etcd member or a site such as site-{}, got {:?}",
+                         config.ListSites().front(), target);
+    }
+  }
+  return processes;
+}
 
 void AddDeclareLostCommand(CLI::App& node_group) {
   const auto targets = std::make_shared<std::vector<std::string>>();

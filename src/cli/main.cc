@@ -30,6 +30,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddRecoverCommand(app);
   AddNodeCommands(app);
   AddMemberCommands(app);
+  AddMetadataCommand(app);
   AddUserCommands(app);
   AddBackupCommands(app);
   AddBenchCommand(app);

@@ -124,7 +124,9 @@ class Controller::Components {
 };
 
 Controller::Controller(Environment& environment, metadata::ClusterStore& store, ControllerOptions options)
-    : components_(std::make_unique<Components>(environment, store, std::move(options))) {}
+    : components_(std::make_unique<Components>(environment, store, std::move(options))) {
+  store.RestartAfterRebuild(environment);
+}
 
 Controller::~Controller() = default;
 

@@ -131,7 +131,14 @@ class LogSegmentPlanner {
   }
 
   void PlanSite(const std::string& site, MemberSet caught_up) {
-    const std::vector<MemberSet> leaving = ListLeavingVoters(site);
+    std::vector<MemberSet> leaving = ListLeavingVoters(site);
+    // A rebuild of etcd also makes voters of a change's learners.
+    for (MemberSet voters = health_.SelectSite(site) & segment_.voters; CountMembers(voters) > kLogVotersPerSite;) {
+      const MemberSet surplus = leaving.empty() ? std::bit_floor(voters) : leaving.front();
+      std::erase(leaving, surplus);
+      edit_.removed_voters |= surplus;
+      voters &= ~surplus;
+    }
     size_t unplaced_count = leaving.size();
     std::vector<const Node*> promoted_nodes;
     for (MemberSet learners = health_.SelectSite(site) & segment_.learners; learners != 0; learners &= learners - 1) {

@@ -28,5 +28,5 @@ hexad_add_library(daemon
     etcd/start_rule.cc
     etcd/supervisor.cc
   PROTOS etcd/member_state.proto etcd/raft_records.proto
-  LIBRARIES hexad_config nlohmann_json::nlohmann_json)
+  LIBRARIES hexad_config hexad_metadata_rebuild nlohmann_json::nlohmann_json)
 target_compile_definitions(hexad_daemon PUBLIC HEXAD_VERSION="${PROJECT_VERSION}")

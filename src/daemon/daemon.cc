@@ -17,6 +17,7 @@
 #include "daemon/etcd/supervisor.h"
 #include "daemon/host_monitor.h"
 #include "daemon/peer_monitor.h"
+#include "metadata/rebuild/record_mirror.h"
 #include "proxy/proxy.h"
 #include "runtime/fiber.h"
 #include "runtime/fiber_stack.h"
@@ -33,6 +34,8 @@ namespace {
 constexpr Duration kShutdownTimeout = 10s;
 // A revocation must also reach the proxies, through a server, within 5 s. 600 nodes make 150 small reads a second.
 constexpr Duration kRevocationPeriod = 4s;
+// A rebuild of etcd may lack the changes of users in the last such period.
+constexpr Duration kMirrorPeriod = 1s;
 
 // What every kind of Hexad process has.
 class Daemon {
@@ -232,6 +235,9 @@ std::vector<std::string> ListServerAddresses(const ClusterConfig& config) {
   auto& server = daemon.CreateComponent<server::Server>(std::move(options));
   const auto start = [&] {
     HEXAD_RETURN_IF_ERROR(server.Start());
+    Spawn([&daemon] {
+      metadata::MirrorRecordsForever(daemon.GetEnvironment().GetNetwork(), daemon.GetClient().GetEtcd(), kMirrorPeriod);
+    });
     StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
     return absl::OkStatus();
   };

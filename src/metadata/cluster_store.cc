@@ -8,6 +8,7 @@
 #include "metadata/keys.h"
 #include "protocol/format_version.h"
 #include "protocol/log_segment.h"
+#include "runtime/environment.h"
 #include "runtime/probe.h"
 
 namespace hexad::metadata {
@@ -96,6 +97,12 @@ std::set<std::string> ListMemberNodes(const pb::Membership& membership) {
     }
   }
   return nodes;
+}
+
+void ClusterStore::RestartAfterRebuild(Environment& environment) {
+  store_.SetRebuildHandler([&environment] {
+    if (environment.IsAutomaticRestartEnabled()) environment.RestartProcess("etcd has been rebuilt");
+  });
 }
 
 absl::StatusOr<KeyValueResult> ClusterStore::Execute(KeyValueTransaction transaction, TimePoint deadline) {

@@ -9,10 +9,15 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "metadata/generation_store.h"
 #include "metadata/key_value_store.h"
 #include "metadata/records.pb.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/page.h"
+
+namespace hexad {
+class Environment;
+}  // namespace hexad
 
 namespace hexad::metadata {
 
@@ -102,6 +107,10 @@ absl::Status CheckRegistration(const std::optional<pb::NodeRecord>& previous, co
 class ClusterStore {
  public:
   explicit ClusterStore(KeyValueStore& store) : store_(store) {}
+
+  // A rebuild of etcd may reuse membership epochs that a process has seen. After this call, the first method that finds
+  // one restarts the process or, without automatic restarts, every method fails from then on. Does not suspend.
+  void RestartAfterRebuild(Environment& environment);
 
   // The cost is proportional to what has changed since `known_revision`. Pass 0 to read everything.
   // OutOfRange if etcd is below `known_revision`. To follow the changes, use VolumeReader.
@@ -211,7 +220,7 @@ class ClusterStore {
                           absl::FunctionRef<absl::Status(std::optional<pb::User>&)> edit);
   absl::Status ReadPeers(const std::string& node, NodeViewCache& cache, NodeView& view, TimePoint deadline);
 
-  KeyValueStore& store_;
+  GenerationStore store_;
   std::atomic<Revision> format_revision_ = 0;
   std::mutex cache_mutex_;
   NodeViewCache node_view_cache_;

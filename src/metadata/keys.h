@@ -17,6 +17,8 @@
 //   /hexad/users/USER                      User
 //   /hexad/revocations/NAME                the Unix time up to which NAME's certificates are revoked, in decimal
 //   /hexad/etcd_members/NAME               EtcdMemberRecord; see daemon/etcd/member_records.h
+//   /hexad/generations/GENERATION          empty; one for each rebuild (generation_store.h)
+//   /hexad/rebuild                         empty; rewritten by every transaction of a rebuild
 //   /hexad/changes/segments/GROUP/         empty; a change marker
 //   /hexad/changes/nodes/                  empty; a change marker
 //
@@ -59,6 +61,10 @@ inline constexpr const char* kIndexPrefix = "/hexad/node_segments/";
 inline constexpr const char* kFormerDiskPrefix = "/hexad/former_disks/";
 inline constexpr const char* kRevocationPrefix = "/hexad/revocations/";
 inline constexpr const char* kMarkerPrefix = "/hexad/changes/";
+inline constexpr const char* kGenerationPrefix = "/hexad/generations/";
+inline constexpr const char* kRebuildKey = "/hexad/rebuild";
+
+inline std::string GetGenerationKey(uint32_t generation) { return fmt::format("{}{}", kGenerationPrefix, generation); }
 
 inline std::string GetGroupPrefix(SegmentId segment) {
   return fmt::format("{}{:09}/", kSegmentPrefix, segment / kSegmentsPerGroup);

@@ -55,6 +55,7 @@ hexad_add_library(storage
     service/batch_read.cc
     service/copy_exchange.cc
     service/peer_service.cc
+    service/rebuild_service.cc
     service/volume_service.cc
     wal/wal.cc
     wal/wal_format.cc

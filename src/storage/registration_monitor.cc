@@ -35,6 +35,7 @@ absl::Status RegistrationMonitor::CheckRegistration() {
     return cluster_store_.SaveRefusal(options_.name, GetMessage(status), /*is_etcd_behind=*/true,
                                       GetTime() + options_.metadata_timeout);
   }
+  if (registration.volume) store_.StoreVolumeRecord(*registration.volume);
   // Every node then refuses a backup that lacks a change, and not only those whose memberships it concerned.
   if (metadata::ContainsPosition(registration.history, store_.GetMetadataPosition())) {
     store_.AdvanceMetadataPosition(metadata::GetNewestPosition(registration.history));

@@ -16,6 +16,7 @@
 #include "storage/disk_io.h"
 #include "storage/etcd_check.h"
 #include "storage/retired_files.h"
+#include "storage/service/rebuild_service.h"
 
 namespace hexad::storage {
 namespace {
@@ -250,6 +251,9 @@ class Startup {
 
   absl::StatusOr<RegisteredStore> RegisterDirectory() {
     const metadata::NodeView first_view = ReadView(0);
+    if (!first_view.volume && manifest_.ok() && manifest_->volume_id() != 0 && manifest_->node() == options_.name) {
+      return WaitForRebuild(environment_, cluster_store_, options_, *manifest_);
+    }
     HEXAD_RETURN_IF_ERROR(CheckOwnership(first_view));
     absl::StatusOr<std::unique_ptr<CopyStore>> store = RecoverStore(first_view);
     if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());

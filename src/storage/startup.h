@@ -21,7 +21,7 @@ struct RegisteredStore {
 // damaged or rolled back registers a new one, and keeps its files (retired_files.h). The result is FailedPrecondition
 // if the name is in use or removed, the directory is not this node's or has a newer format, etcd is older than the
 // directory, or a damaged directory's copies cannot be rebuilt. Suspends for as long as etcd is unavailable or the disk
-// is too full to start.
+// is too full to start, and until the process restarts if etcd has lost the directory's volume (WaitForRebuild).
 absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, metadata::ClusterStore& cluster_store,
                                                    const StorageOptions& options);
 

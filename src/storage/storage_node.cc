@@ -16,6 +16,7 @@
 #include "storage/service/copy_exchange.h"
 #include "storage/service/leadership_service.h"
 #include "storage/service/peer_service.h"
+#include "storage/service/rebuild_service.h"
 #include "storage/service/volume_service.h"
 #include "storage/startup.h"
 
@@ -68,6 +69,7 @@ class StorageNode::Components {
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
+    rebuild_service_.AddHandlers(server_);
     if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       const auto tracked_stream = leadership_service_.TrackAppendStream();
@@ -152,6 +154,7 @@ class StorageNode::Components {
   VolumeService volume_service_;
   PeerService peer_service_;
   LeadershipService leadership_service_{*store_};
+  RebuildService rebuild_service_{*store_};
   CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
   RpcServer server_;
 };
@@ -163,6 +166,7 @@ StorageNode::~StorageNode() = default;
 
 absl::Status StorageNode::Start() {
   HEXAD_RETURN_IF_ERROR(ValidateOptions(options_));
+  cluster_store_.RestartAfterRebuild(environment_);
   if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {
     options_.max_page_file_bytes = ComputeMaxPageFileBytes(options_, space->capacity_bytes);
   }

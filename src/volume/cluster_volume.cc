@@ -56,6 +56,7 @@ class ClusterVolume final : public Volume {
     if (!options_status_.ok()) return spdlog::error("ignoring Start: {}", GetMessage(options_status_));
     if (is_started_.exchange(true)) return spdlog::error("ignoring Start: the volume has already been started");
     listener_ = &listener;
+    state_.store.RestartAfterRebuild(state_.environment);
     follower_.emplace(state_, listener, backlog_);
     state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
       ExportMetrics(GetStatus(), sink);

@@ -11,6 +11,7 @@ add_subdirectory(cluster)
 add_subdirectory(backup)
 add_subdirectory(model)
 add_subdirectory(proxy)
+add_subdirectory(rebuild)
 
 # The whole check is too slow for every run, but no change of the source may lose an injection point.
 add_test(NAME Simulation.EveryMutationHasInjectionPoint

@@ -29,6 +29,7 @@ class ClusterClient {
   ClusterClient(SystemEnvironment& environment, ClusterConfig config, const std::string& site);
 
   [[nodiscard]] const ClusterConfig& GetConfig() const { return config_; }
+  SystemEnvironment& GetEnvironment() { return environment_; }
   metadata::EtcdClient& GetEtcd() { return etcd_; }
   metadata::ClusterStore& GetStore() { return store_; }
   RpcClient& GetRpcClient(const ProcessConfig& process);

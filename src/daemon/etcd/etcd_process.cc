@@ -47,7 +47,9 @@ CommandLine CreateEtcdCommandLine(const ProcessDirectory& directory, const Proce
       binary.has_parent_path() ? std::filesystem::absolute(binary) : binary,
       "--name=" + member.name,
       "--data-dir=" + directory.GetDataDirectory(member).string(),
-      "--initial-cluster-token=hexad-" + directory.ReadClusterId(),
+      // A rebuild's token makes the members of the former etcd strangers to the new one.
+      "--initial-cluster-token=hexad-" + directory.ReadClusterId() +
+          TryReadFile(directory.GetBootstrapFile()).value_or(""),
       fmt::format("--initial-cluster={}", fmt::join(launch.initial_cluster, ",")),
       fmt::format("--initial-cluster-state={}", launch.is_new_cluster ? "new" : "existing"),
       // Clients reach it only through the supervisor, which authorizes each request.

@@ -66,6 +66,10 @@ std::vector<State> MemberSurvey::FetchStates(Duration timeout, const std::vector
   State body;
   body.mutable_declared_lost()->Assign(lost_names.begin(), lost_names.end());
   body.mutable_padding()->resize(padding_bytes);
+  return FetchStates(timeout, body);
+}
+
+std::vector<State> MemberSurvey::FetchStates(Duration timeout, const State& body) {
   const HttpRequest request{"POST", std::string(kMemberStatePath), "application/x-protobuf", body.SerializeAsString()};
   std::vector<State> states;
   RunConcurrently(members_.size(), members_.size(), [&](size_t index) {
@@ -88,7 +92,8 @@ std::string DescribeMemberWait(const ClusterConfig& config, MemberStates states,
   }
   if (counts.lost_count + topology.GetMajority() > topology.member_count) {
     return fmt::format(
-        "{} of {} etcd members have lost their data, and the others are no majority. Put their disks back",
+        "{} of {} etcd members have lost their data, and the others are no majority. Put their disks back, or run "
+        "`hexad metadata rebuild`",
         counts.lost_count, topology.member_count);
   }
   std::vector<std::string> names;

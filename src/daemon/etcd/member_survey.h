@@ -12,8 +12,8 @@
 
 namespace hexad {
 
-// On a member's `port`. The body of a request is an EtcdMemberState, of which only `declared_lost` and `padding` are
-// used. The reply is the member's EtcdMemberState.
+// On a member's `port`. The body of a request is an EtcdMemberState, of which only `declared_lost`, `padding` and
+// `founding_token` are used. The reply is the member's EtcdMemberState.
 inline constexpr std::string_view kMemberStatePath = "/hexad/member_state";
 
 EtcdTopology GetEtcdTopology(const ClusterConfig& config);
@@ -27,6 +27,8 @@ class MemberSurvey {
   // add `lost_names` to their declared_lost. Each request and reply carries `padding_bytes`. Suspends.
   std::vector<pb::EtcdMemberState> FetchStates(Duration timeout, const std::vector<std::string>& lost_names = {},
                                                size_t padding_bytes = 0);
+  // The same for any request.
+  std::vector<pb::EtcdMemberState> FetchStates(Duration timeout, const pb::EtcdMemberState& body);
 
  private:
   ProcessList members_;

@@ -18,6 +18,7 @@
 #include "daemon/etcd/member_survey.h"
 #include "daemon/etcd/mtu_fault_detector.h"
 #include "daemon/etcd/raft_log.h"
+#include "metadata/rebuild/rebuild_writer.h"
 #include "runtime/authenticator.h"
 #include "runtime/backoff.h"
 #include "runtime/check.h"
@@ -198,6 +199,12 @@ class Supervisor {
       spdlog::warn("an operator has declared {} lost", name);
       state_.add_declared_lost(name);
     }
+    if (!request.founding_token().empty() && state_.phase() == State::LOST && !log_.HasState()) {
+      spdlog::warn("an operator has asked {} to found a new etcd", member_.name);
+      const absl::Status status =
+          ReplaceFileDurably(directory_.GetBootstrapFile(), request.founding_token(), kPublicFileMode);
+      if (!status.ok()) spdlog::error("cannot found etcd: {}", GetMessage(status));
+    }
     State reply = GetState();
     reply.set_padding(request.padding());
     return reply;
@@ -247,7 +254,11 @@ class Supervisor {
       const auto peers = client_.GetEtcd().ListMembers(GetTime() + kMemberRequestTimeout);
       if (!peers.ok()) return LogWait("the other members have data, and no majority");
       const auto own_entry = std::ranges::find(*peers, member_.name, &metadata::EtcdMember::name);
-      if (own_entry == peers->end() || !own_entry->client_urls.empty()) {
+      // The founders of a rebuilt etcd may have had another token than this member's bootstrap file.
+      const absl::StatusOr<bool> is_rebuilt =
+          metadata::HasRebuildBegun(client_.GetEtcd(), GetTime() + kMemberRequestTimeout);
+      if (!is_rebuilt.ok()) return LogWait(GetMessage(is_rebuilt.status()));
+      if (own_entry == peers->end() || !own_entry->client_urls.empty() || *is_rebuilt) {
         RemoveFileDurably(directory_.GetBootstrapFile());
         return std::nullopt;
       }

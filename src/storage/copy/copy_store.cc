@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/generation_store.h"
 #include "protocol/encoding.h"
 #include "rpc/channel.h"
 
@@ -91,6 +92,12 @@ absl::Status CopyStore::ReplayEntry(const WalEntry& entry) {
       manifests_.AdvanceMetadataPosition(position);
       return absl::OkStatus();
     }
+    case WalEntryType::kStoredMetadata: {
+      pb::StoredMetadata changes;
+      if (!ParseMessage(payload, changes).ok()) break;
+      if (entry.position >= manifests_.GetManifest().wal_position()) manifests_.MergeStoredMetadata(changes);
+      return absl::OkStatus();
+    }
   }
   // The group's checksum is right, so this is not damage.
   return MakeError(absl::StatusCode::kFailedPrecondition,
@@ -120,6 +127,41 @@ void CopyStore::AdvanceMetadataPosition(const pb::MetadataPosition& position) {
   if (manifests_.AdvanceMetadataPosition(position)) {
     wal_.Append(WalEntryType::kMetadataPosition, position.SerializeAsString());
   }
+}
+
+void CopyStore::LogStoredMetadata(const pb::StoredMetadata& changes) {
+  wal_.Append(WalEntryType::kStoredMetadata, changes.SerializeAsString());
+  manifests_.MergeStoredMetadata(changes);
+}
+
+void CopyStore::StoreVolumeRecord(const pb::VolumeRecord& volume) {
+  const pb::VolumeRecord& previous = manifests_.GetManifest().stored_metadata().volume();
+  // Only the engine's name changes, once.
+  if (volume.volume_id() != manifests_.GetManifest().volume_id() ||
+      (previous.volume_id() == volume.volume_id() &&
+       (!previous.engine_name().empty() || volume.engine_name().empty()))) {
+    return;
+  }
+  pb::StoredMetadata changes;
+  pb::VolumeRecord& stored = *changes.mutable_volume();
+  stored.set_volume_id(volume.volume_id());
+  stored.set_pages_per_segment(volume.pages_per_segment());
+  stored.set_stripe_width(volume.stripe_width());
+  stored.set_engine_name(volume.engine_name());
+  LogStoredMetadata(changes);
+}
+
+void CopyStore::StoreMembership(const pb::Membership& membership, int64_t revision) {
+  const pb::StoredMembership* previous = manifests_.FindStoredMembership(membership.segment());
+  if (previous != nullptr && previous->membership().epoch() == membership.epoch() &&
+      metadata::GetGeneration(previous->revision()) == metadata::GetGeneration(revision)) {
+    return;
+  }
+  pb::StoredMetadata changes;
+  pb::StoredMembership& stored = *changes.add_memberships();
+  *stored.mutable_membership() = membership;
+  stored.set_revision(revision);
+  LogStoredMetadata(changes);
 }
 
 CopyPointer CopyStore::CreateCopy(SegmentId segment, uint64_t copy_id, bool is_log_only) {

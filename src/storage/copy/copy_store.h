@@ -28,6 +28,11 @@ class CopyStore : public CopySet {
   // Ignores an older position. Call it before acting on the change, so that the disk never has the effect without it.
   void AdvanceMetadataPosition(const pb::MetadataPosition& position);
 
+  // These log what a rebuild of etcd needs, unless it is stored already. Call the second before CreateCopy, so that no
+  // copy is durable without a membership that names it. `revision` is one at which etcd had `membership`.
+  void StoreVolumeRecord(const pb::VolumeRecord& volume);
+  void StoreMembership(const pb::Membership& membership, int64_t revision);
+
   [[nodiscard]] const pb::MetadataPosition& GetMetadataPosition() const {
     return manifests_.GetManifest().metadata_position();
   }
@@ -47,6 +52,7 @@ class CopyStore : public CopySet {
 
  private:
   absl::Status ReplayEntry(const WalEntry& entry);
+  void LogStoredMetadata(const pb::StoredMetadata& changes);
 
   FileRemover file_remover_;
   Wal wal_;

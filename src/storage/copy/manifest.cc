@@ -13,38 +13,44 @@
 namespace hexad::storage {
 namespace {
 
-constexpr std::string_view kTemporaryFileName = "manifest.new";
-
-absl::StatusOr<pb::Manifest> ParseManifest(std::string_view bytes, uint32_t& format_version) {
+absl::Status ParseStateFile(std::string_view name, std::string_view bytes, google::protobuf::MessageLite& message,
+                            uint32_t& format_version) {
   uint32_t checksum = 0;
   if (!ConsumeFixed(bytes, checksum) || checksum != ComputeChecksum(bytes) || !ConsumeFixed(bytes, format_version)) {
-    return absl::DataLossError("the manifest has a wrong checksum");
+    return MakeError(absl::StatusCode::kDataLoss, "the {} has a wrong checksum", name);
   }
   if (!IsReadableFormatVersion(format_version)) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "the data directory has format version {}, and this program supports at most version {}",
                      format_version, kFormatVersion);
   }
-  pb::Manifest manifest;
-  if (!ParseMessage(bytes, manifest).ok()) return absl::DataLossError("the manifest is malformed");
-  return manifest;
+  if (!ParseMessage(bytes, message).ok()) return MakeError(absl::StatusCode::kDataLoss, "the {} is malformed", name);
+  return absl::OkStatus();
 }
 
-absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk, uint32_t& format_version) {
+absl::Status ReadStateFile(Disk& disk, std::string_view name, google::protobuf::MessageLite& message,
+                           uint32_t& format_version) {
   HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListFiles());
-  if (std::ranges::find(names, kManifestFileName) == names.end()) return absl::NotFoundError("there is no manifest");
-  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(kManifestFileName), FileMode::kBuffered));
+  if (std::ranges::find(names, name) == names.end())
+    return MakeError(absl::StatusCode::kNotFound, "there is no {}", name);
+  HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(std::string(name), FileMode::kBuffered));
   HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   std::string contents(size, '\0');
   HEXAD_RETURN_IF_ERROR(ReadWithRetries(*file, {{ReadRequest{0, contents}}}));
-  return ParseManifest(contents, format_version);
+  return ParseStateFile(name, contents, message, format_version);
 }
 
 }  // namespace
 
-absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
+absl::Status ReadStateFile(Disk& disk, std::string_view name, google::protobuf::MessageLite& message) {
   uint32_t format_version = 0;
-  return ReadManifest(disk, format_version);
+  return ReadStateFile(disk, name, message, format_version);
+}
+
+absl::StatusOr<pb::Manifest> ReadManifest(Disk& disk) {
+  pb::Manifest manifest;
+  HEXAD_RETURN_IF_ERROR(ReadStateFile(disk, kManifestFileName, manifest));
+  return manifest;
 }
 
 absl::Status CheckManifest(Disk& disk, std::string_view expected_contents) {
@@ -52,31 +58,37 @@ absl::Status CheckManifest(Disk& disk, std::string_view expected_contents) {
   HEXAD_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file, 0, size));
   uint32_t format_version = 0;
-  HEXAD_ASSIGN_OR_RETURN(const pb::Manifest manifest,
-                         ParseManifest({contents.data(), contents.size()}, format_version));
+  pb::Manifest manifest;
+  HEXAD_RETURN_IF_ERROR(
+      ParseStateFile(kManifestFileName, {contents.data(), contents.size()}, manifest, format_version));
   if (manifest.SerializeAsString() == expected_contents) return absl::OkStatus();
   return absl::DataLossError("the manifest is not the one that was last written");
 }
 
 absl::Status RaiseFormatVersion(Disk& disk) {
   uint32_t format_version = 0;
-  HEXAD_ASSIGN_OR_RETURN(const pb::Manifest manifest, ReadManifest(disk, format_version));
+  pb::Manifest manifest;
+  HEXAD_RETURN_IF_ERROR(ReadStateFile(disk, kManifestFileName, manifest, format_version));
   return format_version == kFormatVersion ? absl::OkStatus() : WriteManifest(disk, manifest);
 }
 
 absl::Status WriteManifest(Disk& disk, const pb::Manifest& manifest) {
+  return WriteStateFile(disk, kManifestFileName, manifest);
+}
+
+absl::Status WriteStateFile(Disk& disk, std::string_view name, const google::protobuf::MessageLite& message) {
   std::string body;
   AppendFixed(kFormatVersion, body);
-  manifest.AppendToString(&body);
+  message.AppendToString(&body);
   std::string contents;
   AppendFixed(ComputeChecksum(body), contents);
   contents += body;
 
-  const std::string temporary_name(kTemporaryFileName);
+  const std::string temporary_name = std::string(name) + ".new";
   HEXAD_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(temporary_name, FileMode::kBuffered));
   HEXAD_RETURN_IF_ERROR(file->Resize(contents.size()));
   HEXAD_RETURN_IF_ERROR(file->WriteDurably({0, contents}));
-  HEXAD_RETURN_IF_ERROR(disk.RenameFile(temporary_name, std::string(kManifestFileName)));
+  HEXAD_RETURN_IF_ERROR(disk.RenameFile(temporary_name, std::string(name)));
   return disk.SyncDirectory();
 }
 

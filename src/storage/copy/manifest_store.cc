@@ -51,6 +51,7 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
       manifest_(std::move(manifest)),
       saved_contents_(manifest_.SerializeAsString()) {
   if (manifest_.unneeded_wal_run_id() != manifest_.run_id()) InvalidateUnneededWal();
+  MergeStoredMetadata(pb::StoredMetadata(manifest_.stored_metadata()));
 }
 
 void ManifestStore::LoadCopies() {
@@ -66,6 +67,27 @@ bool ManifestStore::AdvanceMetadataPosition(const pb::MetadataPosition& position
   if (position.revision() <= manifest_.metadata_position().revision()) return false;
   *manifest_.mutable_metadata_position() = position;
   return true;
+}
+
+void ManifestStore::MergeStoredMetadata(const pb::StoredMetadata& changes) {
+  if (changes.has_volume()) *manifest_.mutable_stored_metadata()->mutable_volume() = changes.volume();
+  for (const pb::StoredMembership& stored : changes.memberships()) {
+    stored_memberships_[stored.membership().segment()] = stored;
+  }
+}
+
+const pb::StoredMembership* ManifestStore::FindStoredMembership(SegmentId segment) const {
+  const auto entry = stored_memberships_.find(segment);
+  return entry == stored_memberships_.end() ? nullptr : &entry->second;
+}
+
+pb::StoredMetadata ManifestStore::DescribeStoredMetadata() const {
+  pb::StoredMetadata metadata;
+  *metadata.mutable_volume() = manifest_.stored_metadata().volume();
+  for (const auto& [segment, stored] : stored_memberships_) {
+    if (copies_.GetCopies().contains(segment)) *metadata.add_memberships() = stored;
+  }
+  return metadata;
 }
 
 absl::Status ManifestStore::RemoveUnusedPageFiles() {
@@ -304,6 +326,8 @@ void ManifestStore::SaveManifest() {
   manifest_.set_wal_position(wal_.GetAppendPosition());
   manifest_.clear_copies();
   for (const auto& [segment, copy] : copies_.GetCopies()) *manifest_.add_copies() = copies_.DescribeCopy(*copy);
+  std::erase_if(stored_memberships_, [this](const auto& entry) { return !copies_.GetCopies().contains(entry.first); });
+  *manifest_.mutable_stored_metadata() = DescribeStoredMetadata();
   manifest_.clear_removed_copies();
   for (const CopySet::RemovedCopy& copy : copies_.GetRemovedCopies()) *manifest_.add_removed_copies() = copy.record;
   std::vector<ObsoleteFile> obsolete_files = std::exchange(copies_.GetObsoleteFiles(), {});

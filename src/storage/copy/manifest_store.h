@@ -28,6 +28,12 @@ class ManifestStore {
   absl::Status RemoveUnusedPageFiles();
   // For the next manifest. Returns false, and does nothing, unless `position` is newer.
   bool AdvanceMetadataPosition(const pb::MetadataPosition& position);
+  // For the next manifest, which drops the memberships of the segments that have no copy.
+  void MergeStoredMetadata(const pb::StoredMetadata& changes);
+  // Null if there is none.
+  [[nodiscard]] const pb::StoredMembership* FindStoredMembership(SegmentId segment) const;
+  // With the memberships of the current copies.
+  [[nodiscard]] pb::StoredMetadata DescribeStoredMetadata() const;
   // For the next manifest.
   void SetRunId(uint64_t run_id) { manifest_.set_run_id(run_id); }
   // For the next manifest.
@@ -87,6 +93,7 @@ class ManifestStore {
   RecordIndexer& indexer_;
   ChunkLog& chunk_log_;
   pb::Manifest manifest_;
+  std::map<SegmentId, pb::StoredMembership> stored_memberships_;
   // The serialized manifest that the disk should have while `manifest_mutex_` is free.
   std::string saved_contents_;
   // As in the last manifest that this process has made durable.

@@ -86,6 +86,7 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
       return;
     }
     store_.GetEpochs().EnterEpoch(view.volume->volume_epoch());
+    store_.StoreVolumeRecord(*view.volume);
   }
   store_.AdvanceMetadataPosition(metadata::GetNewestPosition(view.history));
   peers_.SetPeers(view.peers);
@@ -102,6 +103,7 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     });
     if (member == rule.GetMembers().end()) continue;
     segments.insert(membership.segment());
+    store_.StoreMembership(membership, view.revision);
     CopyPointer copy = store_.FindCopy(membership.segment(), member->id());
     if (copy == nullptr) {
       copy = store_.CreateCopy(membership.segment(), member->id(), member->log_only());

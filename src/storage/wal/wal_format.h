@@ -39,6 +39,7 @@ enum class WalEntryType : uint8_t {
   kNewCopy = 4,            // pb::CopyRecord.
   kRunId = 20,             // The run id of the process that writes what follows, and after release 0.2.0 a byte.
   kMetadataPosition = 30,  // pb::MetadataPosition.
+  kStoredMetadata = 31,    // pb::StoredMetadata.
 };
 
 struct WalEntry {

@@ -3,12 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
-#include <numeric>
-#include <sstream>
 
 #include "backup/restore/archive_verifier.h"
 #include "simulation/backup/restored_cluster.h"
 #include "simulation/cluster/faults/fault_schedule.h"
+#include "simulation/seed_range.h"
 
 namespace hexad::simulation {
 namespace {
@@ -96,16 +95,6 @@ void RunRestore(Random& random, SimulatedObjectStore& store, ExpectedRestore exp
   });
 }
 
-std::vector<uint64_t> ListSeeds() {
-  const char* range = std::getenv("HEXAD_BACKUP_SEEDS");
-  uint64_t first_seed = 0;
-  size_t seed_count = 0;
-  std::istringstream(range != nullptr ? range : "1 20") >> first_seed >> seed_count;
-  std::vector<uint64_t> seeds(seed_count);
-  std::iota(seeds.begin(), seeds.end(), first_seed);
-  return seeds;
-}
-
 class BackupUnderFaults : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(BackupUnderFaults, RestoresAPrefixOfTheLog) {
@@ -116,7 +105,8 @@ TEST_P(BackupUnderFaults, RestoresAPrefixOfTheLog) {
   RunRestore(random, store, std::move(expected));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderFaults, testing::ValuesIn(ListSeeds()), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderFaults, testing::ValuesIn(ListSeeds("HEXAD_BACKUP_SEEDS", 20)),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace hexad::simulation

@@ -73,7 +73,8 @@ void DistributionChecker::CheckDistributionEnd(const Chunk& chunk) {
   const auto entry = log_batches_.lower_bound(chunk.end);
   if (entry == log_batches_.end() || entry->second.first > chunk.end) {
     // A deposed writer's chunk may be of an earlier epoch, whose path is not known here.
-    const pb::VolumeEpoch volume_epoch = store_.ReadVolume(0, kNoDeadline).value().volume->volume_epoch();
+    const pb::VolumeEpoch volume_epoch =
+        store_.ReadVolume(0, kNoDeadline).value().volume.value_or(pb::VolumeRecord()).volume_epoch();
     HEXAD_CHECK(!UsesLogSegment(volume_epoch) || volume_epoch.cuts().rbegin()->opened_epoch() != chunk.end.GetEpoch(),
                 "the chunk that ends at LSN {} was distributed before its log batch had a write quorum", chunk.end);
     return;

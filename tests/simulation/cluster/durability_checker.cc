@@ -62,6 +62,8 @@ absl::Status DurabilityChecker::CheckMarker(size_t client_index) {
   const TrackedCommit commit = std::move(commits_.extract(client_index).mapped());
   HEXAD_CHECK(commit.is_appended, "a commit's redo does not contain its marker");
   const metadata::VolumeView view = store_.ReadVolume(0, kNoDeadline).value();
+  // etcd has lost its data.
+  if (!view.volume) return absl::OkStatus();
   if (view.log_membership && HasWriteQuorum(*view.log_membership, commit.nodes)) return absl::OkStatus();
   for (const SegmentId segment : commit.segments) {
     if (!HasWriteQuorum(view.memberships.at(segment), commit.nodes)) {

@@ -1,0 +1,251 @@
+#include "metadata/rebuild/rebuild_plan.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/cluster_store.h"
+#include "protocol/log_segment.h"
+#include "protocol/lsn.h"
+#include "protocol/quorum.h"
+#include "runtime/check.h"
+#include "runtime/injected_bug.h"
+#include "runtime/probe.h"
+
+namespace hexad::metadata {
+namespace {
+
+template <typename... Arguments>
+absl::Status MakeRefusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(absl::StatusCode::kFailedPrecondition, format, std::forward<Arguments>(arguments)...);
+}
+
+class RebuildPlanner {
+ public:
+  RebuildPlanner(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
+                 absl::FunctionRef<uint64_t()> draw_random)
+      : reports_(reports), draw_random_(draw_random), plan_{.nodes = std::move(nodes)} {}
+
+  absl::StatusOr<RebuildPlan> Run() {
+    HEXAD_RETURN_IF_ERROR(PlanVolume());
+    CollectMemberships();
+    HEXAD_RETURN_IF_ERROR(PlanNodes());
+    HEXAD_RETURN_IF_ERROR(PlanMemberships());
+    return std::move(plan_);
+  }
+
+ private:
+  absl::Status PlanVolume() {
+    const pb::DiskReport* newest = nullptr;
+    for (const auto& [name, report] : reports_) {
+      if (report.volume_id() == 0) continue;
+      if (newest != nullptr && report.volume_id() != newest->volume_id()) {
+        return MakeRefusal("the disk of {} belongs to volume {:016x}, and that of {} to volume {:016x}", newest->node(),
+                           newest->volume_id(), name, report.volume_id());
+      }
+      if (newest == nullptr || report.volume_epoch().epoch() > newest->volume_epoch().epoch()) newest = &report;
+      plan_.generation = std::max(plan_.generation, report.generation() + 1);
+      // Each field is set once, and never changed.
+      plan_.volume.MergeFrom(report.metadata().volume());
+      if (report.records().volume_id() == report.volume_id() && report.records().revision() > plan_.records.revision())
+        plan_.records = report.records();
+    }
+    if (newest == nullptr) return MakeRefusal("no node that answers has a disk of a volume");
+    if (plan_.volume.volume_id() == 0) {
+      return MakeRefusal(
+          "no node that answers has stored the volume record, which release 0.2.1 and older ones do not");
+    }
+    // A node has applied every cut up to its epoch.
+    *plan_.volume.mutable_volume_epoch() = newest->volume_epoch();
+    const uint32_t epoch = newest->volume_epoch().epoch() + kRebuildEpochMargin;
+    if (epoch >= Lsn::kMaxEpoch) return MakeRefusal("the volume has used all of its epochs");
+    plan_.volume.mutable_volume_epoch()->set_epoch(epoch);
+    plan_.volume.set_writer_confirms_reads(true);
+    return absl::OkStatus();
+  }
+
+  void CollectMemberships() {
+    for (const auto& [name, report] : reports_) {
+      for (const pb::StoredMembership& stored : report.metadata().memberships()) {
+        const pb::StoredMembership*& newest = stored_memberships_[stored.membership().segment()];
+        if (newest == nullptr || (stored.revision() > newest->revision()) != IsBugInjected("rebuild_from_stale_copy"))
+          newest = &stored;
+      }
+      for (const pb::DiskReport::Copy& copy : report.copies()) copies_[copy.copy_id()] = &copy;
+    }
+  }
+
+  absl::Status PlanNodes() {
+    std::set<std::string> names;
+    for (pb::NodeRecord& node : plan_.nodes) {
+      names.insert(node.name());
+      const auto report = reports_.find(node.name());
+      if (report != reports_.end()) node.set_incarnation(report->second.incarnation());
+      node.set_is_declared_lost(report == reports_.end() || !report->second.damage().empty());
+    }
+    for (const auto& [segment, stored] : stored_memberships_) {
+      for (const std::string& name : ListMemberNodes(stored->membership())) {
+        if (names.contains(name)) continue;
+        return MakeRefusal("segment {} has a copy on node {}, which the cluster file lacks. Add its table", segment,
+                           name);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // Null if the disk that held `copy` is lost.
+  [[nodiscard]] const pb::DiskReport* FindDisk(const pb::Copy& copy) const {
+    const auto report = reports_.find(copy.node());
+    const bool is_intact = report != reports_.end() && report->second.damage().empty() &&
+                           report->second.incarnation() == copy.incarnation();
+    return is_intact ? &report->second : nullptr;
+  }
+
+  [[nodiscard]] const pb::DiskReport::Copy* FindCopy(const pb::Copy& copy) const {
+    const auto entry = copies_.find(copy.id());
+    return entry == copies_.end() || FindDisk(copy) == nullptr ? nullptr : entry->second;
+  }
+
+  [[nodiscard]] bool IsLost(const pb::Copy& copy) const {
+    return FindDisk(copy) == nullptr || (FindCopy(copy) != nullptr && FindCopy(copy)->is_failed());
+  }
+
+  // The writer may have committed under a later membership than any node has stored. So every member that may hold a
+  // commit becomes a voter, and the controller removes the surplus by an ordinary change.
+  pb::Membership MergeVoters(const pb::Membership& stored) {
+    pb::Membership membership;
+    membership.set_segment(stored.segment());
+    membership.set_epoch(stored.epoch() + 1);
+    *membership.mutable_vacated_nodes() = stored.vacated_nodes();
+    const QuorumRule rule(stored);
+    for (size_t index = 0; index < rule.GetMembers().size(); ++index) {
+      const pb::Copy& copy = rule.GetMembers()[index];
+      const bool has_records = !IsLost(copy) && FindCopy(copy) != nullptr && FindCopy(copy)->has_records();
+      const bool is_voter = std::cmp_less(index, stored.voters_size());
+      if (is_voter || (has_records && !IsBugInjected("rebuild_without_learners"))) *membership.add_voters() = copy;
+    }
+    if (membership.voters_size() > stored.voters_size()) RecordProbe("rebuild.merged_voters");
+
+    bool may_have_changed = std::cmp_greater(rule.GetMembers().size(), stored.voters_size());
+    for (pb::Copy& voter : *membership.mutable_voters()) {
+      if (IsLost(voter) || FindCopy(voter) != nullptr) continue;
+      // Its node has not heard of the copy, or has deleted it under a later membership.
+      RecordProbe("rebuild.absent_voter");
+      voter.set_id(draw_random_());
+      may_have_changed = true;
+    }
+    // A later membership may have had a lost voter that this one lacks, and its commits be on only one copy. With a
+    // lost voter, a trusted read quorum needs all others.
+    if (may_have_changed && std::ranges::none_of(membership.voters(), std::bind_front(&RebuildPlanner::IsLost, this))) {
+      pb::Copy& lost_voter = *membership.add_voters() = stored.voters(0);
+      lost_voter.set_id(draw_random_());
+      lost_voter.set_incarnation(0);
+    }
+    return membership;
+  }
+
+  // For a segment that etcd had, and that none of its nodes has heard of. It takes the nodes of segment 0.
+  pb::Membership CreateEmptySegment(SegmentId segment) {
+    RecordProbe("rebuild.empty_segment");
+    pb::Membership membership;
+    membership.set_segment(segment);
+    membership.set_epoch(1);
+    std::vector<pb::Copy> voters(plan_.memberships[0].voters().begin(), plan_.memberships[0].voters().end());
+    std::ranges::stable_sort(voters, {}, std::bind_front(&RebuildPlanner::IsLost, this));
+    for (pb::Copy& voter : voters) {
+      if (voter.log_only() ||
+          std::ranges::count(membership.voters(), voter.site(), &pb::Copy::site) == kMaxVotesPerSite)
+        continue;
+      voter.set_id(draw_random_());
+      *membership.add_voters() = std::move(voter);
+    }
+    return membership;
+  }
+
+  // The nodes whose own disks have not answered, if they could hold a write quorum. Otherwise empty.
+  [[nodiscard]] std::set<std::string> FindLostWriteQuorum() const {
+    std::set<std::string> names;
+    std::map<std::string, int> site_counts;
+    int vote_count = 0;
+    for (const pb::NodeRecord& node : plan_.nodes) {
+      if (node.is_log_node() || (!node.is_declared_lost() && reports_.at(node.name()).volume_id() != 0)) continue;
+      names.insert(node.name());
+      if (++site_counts[node.site()] <= kMaxVotesPerSite) ++vote_count;
+    }
+    return vote_count >= kWriteQuorumSize ? names : std::set<std::string>();
+  }
+
+  [[nodiscard]] uint32_t CountSegments() const {
+    uint32_t segment_count = std::max(plan_.volume.stripe_width(), plan_.records.segment_count());
+    for (const auto& [name, report] : reports_) segment_count = std::max(segment_count, report.logged_segment_count());
+    for (const auto& [segment, stored] : stored_memberships_) {
+      if (segment != kLogSegment) segment_count = std::max(segment_count, segment + 1);
+    }
+    return segment_count;
+  }
+
+  absl::Status PlanMemberships() {
+    const uint32_t segment_count = CountSegments();
+    for (SegmentId segment = 0; segment < segment_count; ++segment) {
+      if (stored_memberships_.contains(segment)) {
+        CheckQuorum(plan_.memberships.emplace_back(MergeVoters(stored_memberships_.at(segment)->membership())));
+        continue;
+      }
+      const std::set<std::string> lost_nodes = FindLostWriteQuorum();
+      if (segment == 0 || !lost_nodes.empty()) return MakeUnknownSegmentError("segment " + std::to_string(segment));
+      plan_.memberships.push_back(CreateEmptySegment(segment));
+    }
+    const bool uses_log_segment = UsesLogSegment(plan_.volume.volume_epoch());
+    if (stored_memberships_.contains(kLogSegment)) {
+      plan_.memberships.push_back(MergeVoters(stored_memberships_.at(kLogSegment)->membership()));
+      if (uses_log_segment) CheckQuorum(plan_.memberships.back());
+    } else if (uses_log_segment) {
+      return MakeUnknownSegmentError("the log segment");
+    }
+    if (incomplete_segment_count_ == 0) return absl::OkStatus();
+    return MakeRefusal(
+        "{} segments have lost a write quorum of their copies, and may lack acknowledged commits. Start these nodes on "
+        "their own disks, until no segment lacks four copies: {}",
+        incomplete_segment_count_, fmt::join(needed_nodes_, ", "));
+  }
+
+  [[nodiscard]] absl::Status MakeUnknownSegmentError(const std::string& description) const {
+    std::vector<std::string> names;
+    for (const pb::NodeRecord& node : plan_.nodes) {
+      if (node.is_declared_lost() || reports_.at(node.name()).volume_id() == 0) names.push_back(node.name());
+    }
+    return MakeRefusal("no node that answers has a copy of {}. Start these nodes on their own disks: {}", description,
+                       fmt::join(names, ", "));
+  }
+
+  void CheckQuorum(const pb::Membership& membership) {
+    const QuorumRule rule(membership);
+    const MemberSet lost = rule.SelectMembers([&](size_t index) { return IsLost(rule.GetMembers()[index]); });
+    if (rule.IsTrustedReadQuorum({.unverified = rule.GetVoters() & ~lost, .lost = lost})) return;
+    ++incomplete_segment_count_;
+    for (const pb::Copy& voter : membership.voters()) {
+      if (IsLost(voter)) needed_nodes_.insert(voter.node());
+    }
+  }
+
+  const DiskReports& reports_;
+  absl::FunctionRef<uint64_t()> draw_random_;
+  RebuildPlan plan_;
+  // The newest of each segment.
+  std::map<SegmentId, const pb::StoredMembership*> stored_memberships_;
+  // By id.
+  std::map<uint64_t, const pb::DiskReport::Copy*> copies_;
+  size_t incomplete_segment_count_ = 0;
+  // Those of the incomplete segments' lost copies.
+  std::set<std::string> needed_nodes_;
+};
+
+}  // namespace
+
+absl::StatusOr<RebuildPlan> PlanRebuild(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
+                                        absl::FunctionRef<uint64_t()> draw_random) {
+  return RebuildPlanner(std::move(nodes), reports, draw_random).Run();
+}
+
+}  // namespace hexad::metadata

@@ -1,0 +1,64 @@
+"""`hexad metadata rebuild`, after etcd has lost its data."""
+
+import subprocess
+
+import psycopg
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from backups import wait_for_backup
+from harness import wait_until
+
+
+def wait_for_mirrored_user(cluster, name, is_present):
+    def is_mirrored():
+        files = [cluster.directory / node / "data/mirrored_records" for node in cluster.list_names("storage")]
+        return all(file.exists() and (name.encode() in file.read_bytes()) == is_present for file in files)
+
+    wait_until(is_mirrored, "the nodes have the current users")
+
+
+def test_rebuild_after_the_loss_of_etcd_and_a_site_keeps_every_commit(create_cluster, start_load, tmp_path):
+    cluster = create_cluster(nodes_per_site=2, replicas=2, backup=f"file://{tmp_path}/store")
+    assert "etcd has a volume" in cluster.run_command("metadata", "rebuild", check=False).stderr
+    password = cluster.run_command("user", "create", "analyst").stdout.strip()
+    removed_password = cluster.run_command("user", "create", "former_user").stdout.strip()
+    wait_for_mirrored_user(cluster, "former_user", True)
+    cluster.run_command("user", "remove", "former_user")
+    wait_for_mirrored_user(cluster, "former_user", False)
+    load = start_load(cluster.dsn, rate=1000, recovery_timeout=600)
+
+    cluster.wipe_processes("etcd", "site-c")
+    wait_until(lambda: "storage-c1, storage-c2. Start them" in
+               cluster.run_command("metadata", "rebuild", "--timeout", 1, check=False).stderr, "the nodes are named")
+    output = cluster.change_processes("metadata", "rebuild", "--declare-lost", "site-c", "--timeout", 120).stdout
+    assert "Declared storage-c1 lost" in output and "The volume is open again" in output
+    load.wait_for_commits()
+
+    psycopg.connect(make_conninfo(cluster.dsn, user="analyst", password=password), connect_timeout=60).close()
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(make_conninfo(cluster.dsn, user="former_user", password=removed_password), connect_timeout=60)
+    cluster.start_processes("site-c")
+    load.finish_and_verify()
+    cluster.verify_copies()
+    wait_for_backup(cluster)
+
+
+def test_running_etcd_members_found_the_new_etcd(create_cluster):
+    """As on separate machines, where the command starts no process."""
+    cluster = create_cluster(nodes_per_site=2, replicas=0, proxies=0)
+    cluster.open_connection().execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (7)")
+    members = cluster.list_names("etcd")
+    # The last member keeps the former etcd's log, and the others run with empty directories.
+    cluster.wipe_processes(*members[:-1])
+    processes = [subprocess.Popen([cluster.binary, "etcd", "--dir", cluster.directory / name]) for name in members[:-1]]
+    try:
+        wait_until(lambda: f"still have data: {members[-1]}." in
+                   cluster.run_command("metadata", "rebuild", "--timeout", 1, check=False).stderr, "the member is named")
+        cluster.kill_processes(members[-1])
+        assert "The volume is open again" in cluster.run_command("metadata", "rebuild", "--timeout", 120).stdout
+        assert cluster.open_connection().execute("SELECT id FROM items").fetchall() == [(7,)]
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()

@@ -1,0 +1,206 @@
+// The workload checks throughout that no acknowledged commit is lost, and that no read is stale.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/revocations.h"
+#include "protocol/log_segment.h"
+#include "simulation/cluster/scripted_scenario.h"
+#include "simulation/rebuild/rebuild_operator.h"
+
+namespace hexad::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+// The parameter is the number of log nodes in each site.
+class RebuildTest : public testing::TestWithParam<size_t> {
+ protected:
+  RebuildTest() {
+    configuration.node_counts = {4, 4, 4};
+    configuration.log_nodes_per_site = GetParam();
+    configuration.server_count = 3;
+  }
+
+  void RunScript(const std::function<void(Scenario&, RebuildOperator&)>& script) {
+    RunScenario(
+        configuration, [&](Scenario& scenario) { script(scenario, *new RebuildOperator(scenario)); }, /*seed_count=*/2);
+  }
+
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+};
+
+TEST_P(RebuildTest, SurvivesTheLossOfEtcdASiteAndANodeUnderLoad) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    Machines lost_nodes = scenario.ListNodesInSite("c");
+    lost_nodes.push_back(&scenario.GetMachine(scenario.GetFirstVoter("b").node()));
+    scenario.StartBurst();
+    RebuildOperator::DestroyMachines(scenario.ListMachinesInSite("c"));
+    RebuildOperator::DestroyMachines(lost_nodes);
+    rebuild_operator.DestroyEtcd();
+    ASSERT_EQ(rebuild_operator.RunRebuild(lost_nodes).status(), absl::OkStatus());
+    scenario.GetOperator().RequireCommit();
+    EXPECT_EQ(UsesLogSegment(scenario.ReadVolume().volume->volume_epoch()), GetParam() > 0);
+  });
+}
+
+TEST_P(RebuildTest, NamesTheAwaitedNodesAndFencesNone) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    scenario.GetMachine("c1").CutPower();
+    scenario.GetMachine("c3").CutPower();
+    Sleep(3s);
+    rebuild_operator.DestroyEtcd();
+    EXPECT_THAT(GetMessage(rebuild_operator.RunRebuild({}).status()), EndsWith("do not answer: c1, c3"));
+    scenario.GetOperator().RequireCommit();
+    Scenario::StartStoppedMachines(scenario.GetNodes());
+    EXPECT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+  });
+}
+
+TEST_P(RebuildTest, RefusesWhileAWriteQuorumIsMissing) {
+  configuration.node_counts = {2, 2, 2};
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    const Machines nodes = scenario.GetMachines({"a0", "b1", "c0", "c1"});
+    rebuild_operator.DestroyEtcd();
+    Scenario::CutPower(nodes);
+    EXPECT_THAT(GetMessage(rebuild_operator.RunRebuild(nodes).status()), EndsWith(": a0, b1, c0, c1"));
+    EXPECT_FALSE(scenario.ReadVolume().volume);
+    nodes.front()->Restart();
+    EXPECT_EQ(rebuild_operator.RunRebuild({nodes.begin() + 1, nodes.end()}).status(), absl::OkStatus());
+  });
+}
+
+// Three disks return after their copies were replaced. They agree on a membership whose other voters are destroyed.
+TEST_P(RebuildTest, StaleCopiesDoNotMisleadIt) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    Machines stale_nodes = scenario.ListVoterNodes("a");
+    stale_nodes.push_back(scenario.ListVoterNodes("b")[0]);
+    Machines lost_nodes = scenario.ListNodesInSite("c");
+    lost_nodes.push_back(scenario.ListVoterNodes("b")[1]);
+    Scenario::CutPower(stale_nodes);
+    scenario.GetOperator().RequireRedundancy();
+    scenario.RunLoad(300ms);
+    Machines current_nodes = scenario.ListVoterNodes("a");
+    std::ranges::copy(scenario.ListVoterNodes("b"), std::back_inserter(current_nodes));
+    std::erase(current_nodes, lost_nodes.back());
+
+    rebuild_operator.DestroyEtcd();
+    Scenario::CutPower(scenario.GetServers());
+    Scenario::CutPower(current_nodes);
+    RebuildOperator::DestroyMachines(lost_nodes);
+    Scenario::StartStoppedMachines(stale_nodes);
+    EXPECT_THAT(GetMessage(rebuild_operator.RunRebuild(lost_nodes).status()), HasSubstr(current_nodes[0]->name));
+    Scenario::StartStoppedMachines(current_nodes);
+    ASSERT_EQ(rebuild_operator.RunRebuild(lost_nodes).status(), absl::OkStatus());
+    EXPECT_THAT(scenario.ListVoterNodes("a"), ElementsAre(current_nodes[0], current_nodes[1]));
+  });
+}
+
+TEST_P(RebuildTest, FencesAWriterThatDoesNotReachTheNewEtcd) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    Machine& writer = scenario.WaitForWriter();
+    scenario.StartBurst();
+    writer.Suspend();
+    scenario.SetWriterCutOff(writer, true);
+    rebuild_operator.DestroyEtcd();
+    ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+    scenario.WaitForWriter(&writer);
+    writer.Resume();
+    scenario.RunLoad(2s);
+    EXPECT_NE(scenario.FindWriter(), &writer);
+    scenario.SetWriterCutOff(writer, false);
+  });
+}
+
+TEST_P(RebuildTest, NodesRefuseTheFormerEtcdAfterTheirFence) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    SimulatedKeyValueStore& store = scenario.GetSimulator().GetKeyValueStore();
+    const SimulatedKeyValueStore::Snapshot former_etcd = store.TakeSnapshot();
+    rebuild_operator.DestroyEtcd();
+    // The nodes are fenced, and have not read the result.
+    store.SetWriteObserver([&](const metadata::KeyValueTransaction&) {
+      if (scenario.ReadVolume().volume) Scenario::CutPower(scenario.GetMachines());
+    });
+    ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+    store.SetWriteObserver(nullptr);
+    const SimulatedKeyValueStore::Snapshot rebuilt_etcd = store.TakeSnapshot();
+    store.RestoreSnapshot(former_etcd);
+    Machine& node = *scenario.GetNodes().front();
+    scenario.AllowExit(node, [] {});
+    node.Restart();
+    ASSERT_TRUE(WaitUntil([&] { return !node.IsRunning(); }, 5s));
+    EXPECT_THAT(node.GetExitReason(), HasSubstr("etcd has lost committed writes"));
+    store.RestoreSnapshot(rebuilt_etcd);
+  });
+}
+
+TEST_P(RebuildTest, NodesThatAwaitItResumeIfEtcdReturns) {
+  RunScript([](Scenario& scenario, RebuildOperator&) {
+    SimulatedKeyValueStore& store = scenario.GetSimulator().GetKeyValueStore();
+    const SimulatedKeyValueStore::Snapshot etcd = store.TakeSnapshot();
+    store.RestoreSnapshot({.revision = 1});
+    for (Machine* node : scenario.GetNodes()) node->Restart();
+    scenario.ExpectNoCommit(2s);
+    store.RestoreSnapshot(etcd);
+    scenario.GetOperator().RequireCommit();
+  });
+}
+
+TEST_P(RebuildTest, KeepsUsersAndRevocationsThroughRepeatedRebuilds) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    metadata::KeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore().GetDirectClient();
+    ASSERT_TRUE(metadata::SaveRevocation(etcd, "server-x", 7, kNoDeadline).ok());
+    std::string previous_name;
+    for (const std::string name : {"ada", "bob", "cy"}) {
+      pb::User user;
+      user.set_name(name);
+      ASSERT_TRUE(scenario.GetStore().CreateUser(user, kNoDeadline).ok());
+      scenario.GetStore().RemoveUser(std::exchange(previous_name, name), kNoDeadline).IgnoreError();
+      // It keeps the previous users, with a higher revision of an earlier etcd.
+      scenario.GetMachine("a0").CutPower();
+      scenario.RunLoad(3s);
+      rebuild_operator.DestroyEtcd();
+      scenario.GetMachine("a0").Restart();
+      ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+      scenario.GetOperator().RequireCommit();
+      EXPECT_THAT(scenario.GetStore().ListUsers(kNoDeadline).value(),
+                  ElementsAre(testing::Property(&pb::User::name, name)));
+      EXPECT_EQ(metadata::ReadRevocations(etcd, kNoDeadline).value().at("server-x"), 7);
+    }
+    EXPECT_TRUE(absl::IsAlreadyExists(rebuild_operator.RunRebuild({}).status()));
+  });
+}
+
+// The controller ends between creating segments and announcing them, and the writer uses them.
+TEST_P(RebuildTest, RecreatesSegmentsThatNoNodeHasHeardOf) {
+  configuration.controller.pages_per_segment = 16;
+  configuration.workload.group_count = 40;
+  configuration.has_shadow_log = true;
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    SimulatedKeyValueStore& store = scenario.GetSimulator().GetKeyValueStore();
+    const size_t segment_count = scenario.ReadVolume().memberships.size();
+    for (const Machine* node : scenario.GetNodes()) store.BlockHost(*node);
+    store.SetWriteObserver([&](const metadata::KeyValueTransaction&) {
+      if (scenario.ReadVolume().memberships.size() > segment_count) Scenario::CutPower(scenario.GetControllers());
+    });
+    scenario.GetWorkload().StartBurst(10s);
+    ASSERT_TRUE(WaitUntil([&] { return scenario.GetShadowLog().ListPages().back().segment >= segment_count; }, 10s));
+    store.SetWriteObserver(nullptr);
+    scenario.GetWorkload().StartBurst({});
+    Sleep(1s);
+    rebuild_operator.DestroyEtcd();
+    // Without the mirrored segment count, only the log segment shows the new segments.
+    for (Machine* node : scenario.GetNodes()) {
+      store.UnblockHost(*node);
+      if (GetParam() > 0) node->GetDisk().RemoveFile("mirrored_records").IgnoreError();
+    }
+    ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+    EXPECT_GT(scenario.GetSimulator().GetProbeCount("rebuild.empty_segment"), 0);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(LogNodesPerSite, RebuildTest, testing::Values(0, 3), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace hexad::simulation
