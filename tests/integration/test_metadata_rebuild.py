@@ -18,6 +18,15 @@ def wait_for_mirrored_user(cluster, name, is_present):
     wait_until(is_mirrored, "the nodes have the current users")
 
 
+def wait_for_rebuild_error(cluster, text):
+    def has_error():
+        result = cluster.run_command("metadata", "rebuild", "--timeout", 1, check=False)
+        assert result.returncode != 0
+        return text in result.stderr
+
+    wait_until(has_error, f"the rebuild fails with {text!r}")
+
+
 def test_rebuild_after_the_loss_of_etcd_and_a_site_keeps_every_commit(create_cluster, start_load, tmp_path):
     cluster = create_cluster(nodes_per_site=2, replicas=2, backup=f"file://{tmp_path}/store")
     assert "etcd has a volume" in cluster.run_command("metadata", "rebuild", check=False).stderr
@@ -29,8 +38,7 @@ def test_rebuild_after_the_loss_of_etcd_and_a_site_keeps_every_commit(create_clu
     load = start_load(cluster.dsn, rate=1000, recovery_timeout=600)
 
     cluster.wipe_processes("etcd", "site-c")
-    wait_until(lambda: "storage-c1, storage-c2. Start them" in
-               cluster.run_command("metadata", "rebuild", "--timeout", 1, check=False).stderr, "the nodes are named")
+    wait_for_rebuild_error(cluster, "do not answer: storage-c1, storage-c2. Start them")
     output = cluster.change_processes("metadata", "rebuild", "--declare-lost", "site-c", "--timeout", 120).stdout
     assert "Declared storage-c1 lost" in output and "The volume is open again" in output
     load.wait_for_commits()
@@ -53,8 +61,7 @@ def test_running_etcd_members_found_the_new_etcd(create_cluster):
     cluster.wipe_processes(*members[:-1])
     processes = [subprocess.Popen([cluster.binary, "etcd", "--dir", cluster.directory / name]) for name in members[:-1]]
     try:
-        wait_until(lambda: f"still have data: {members[-1]}." in
-                   cluster.run_command("metadata", "rebuild", "--timeout", 1, check=False).stderr, "the member is named")
+        wait_for_rebuild_error(cluster, f"still have data: {members[-1]}.")
         cluster.kill_processes(members[-1])
         assert "The volume is open again" in cluster.run_command("metadata", "rebuild", "--timeout", 120).stdout
         assert cluster.open_connection().execute("SELECT id FROM items").fetchall() == [(7,)]

@@ -45,6 +45,25 @@ TEST_P(RebuildTest, SurvivesTheLossOfEtcdASiteAndANodeUnderLoad) {
   });
 }
 
+// With log nodes, no data node has the last commits, and only the cuts say that the log segment is in use.
+TEST_P(RebuildTest, KeepsCommitsThatOnlyTheLogSegmentHas) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    Machines data_nodes = scenario.GetNodes();
+    std::erase_if(data_nodes, [](const Machine* node) { return SimulatedCluster::IsLogNode(*node); });
+    scenario.StartBurst();
+    Scenario::CutPower(data_nodes);
+    const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
+    Sleep(20ms);
+    Scenario::CutPower(scenario.GetMachines());
+    ASSERT_TRUE(GetParam() == 0 || scenario.GetCounters().acknowledged_count > acknowledged_count);
+    rebuild_operator.DestroyEtcd();
+    Scenario::StartStoppedMachines(scenario.GetMachines());
+    ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+    scenario.GetOperator().RequireCommit();
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("recovery.kept_log_tail") > 0, GetParam() > 0);
+  });
+}
+
 TEST_P(RebuildTest, NamesTheAwaitedNodesAndFencesNone) {
   RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
     scenario.GetMachine("c1").CutPower();

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "controller/controller.pb.h"
+#include "metadata/rebuild.pb.h"
 #include "protocol/proxy.pb.h"
 #include "protocol/server.pb.h"
 #include "rpc/rpc_client.h"
@@ -23,7 +24,8 @@ class AuthorizationTest : public RuntimeTest {
     AcceptCalls<pb::FenceRequest, pb::EnterEpochRequest, pb::ReadPageRequest, pb::ReadTailRequest,
                 pb::ReadChainPointsRequest, pb::NodeStatusRequest, pb::CompareCopiesRequest, pb::FetchPagesRequest,
                 pb::FetchPageVersionRequest, pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest,
-                pb::OpenProxyLink, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
+                pb::OpenProxyLink, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest,
+                pb::DiskReportRequest, pb::MirroredRecords>();
     server_.HandleStreams<pb::OpenAppendStream>([](const pb::OpenAppendStream&, Channel&) { return absl::OkStatus(); });
     server_.HandleStreams<pb::OpenRelay>([](const pb::OpenRelay& request, Channel& channel) -> absl::Status {
       while (true) {
@@ -95,6 +97,8 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::VerifyRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ClusterStatusRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ReplaceCopyRequest()), Kinds{kOperator});
+  EXPECT_EQ(list_permitted_kinds(pb::DiskReportRequest()), Kinds{kOperator});
+  EXPECT_EQ(list_permitted_kinds(pb::MirroredRecords()), Kinds{kServer});
   pb::NodeStatusRequest status_request;
   EXPECT_EQ(list_permitted_kinds(status_request), (Kinds{kStorage, kController, kServer, kOperator}));
   status_request.set_snapshot("memberships");
