@@ -66,6 +66,7 @@ class Startup {
   metadata::NodeView ReadView(metadata::Revision min_revision) {
     return RetryUntilSuccess([&](TimePoint deadline) -> absl::StatusOr<metadata::NodeView> {
       absl::StatusOr<metadata::NodeView> view = cluster_store_.ReadNodeView(options_.name, deadline);
+      if (view.ok() && !view->volume && registration_.volume) environment_.RestartProcess("etcd has lost the volume");
       if (view.ok() && view->revision < min_revision) return absl::UnavailableError("etcd returned a stale revision");
       return view;
     });
@@ -256,6 +257,9 @@ class Startup {
     }
     HEXAD_RETURN_IF_ERROR(CheckOwnership(first_view));
     absl::StatusOr<std::unique_ptr<CopyStore>> store = RecoverStore(first_view);
+    // The old writer has brought a disk that never belonged to the volume into its epoch.
+    if (is_etcd_behind_ && !first_view.volume)
+      return WaitForRebuild(environment_, cluster_store_, options_, *manifest_);
     if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());
 
     pb::NodeRecord node;

@@ -6,7 +6,6 @@
 
 #include "metadata/rebuild/rebuild_writer.h"
 #include "rpc/rpc_client.h"
-#include "runtime/injected_bug.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::metadata {
@@ -82,7 +81,7 @@ class MetadataRebuild {
     DiskReports reports;
     for (const TimePoint deadline = GetTime() + options_.wait_timeout;; Sleep(kRetryDelay)) {
       const std::vector<std::string> awaited_names = FetchReports(request, reports);
-      if (awaited_names.empty() || (IsBugInjected("rebuild_without_all_nodes") && GetTime() >= deadline)) break;
+      if (awaited_names.empty()) break;
       const std::string problem = fmt::format("{}: {}", kAwaitedNodesMessage, fmt::join(awaited_names, ", "));
       if (GetTime() >= deadline) return absl::UnavailableError(problem);
       options_.report_progress(problem);

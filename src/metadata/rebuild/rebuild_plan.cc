@@ -10,7 +10,6 @@
 #include "protocol/lsn.h"
 #include "protocol/quorum.h"
 #include "runtime/check.h"
-#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::metadata {
@@ -37,28 +36,30 @@ class RebuildPlanner {
 
  private:
   absl::Status PlanVolume() {
-    const pb::DiskReport* newest = nullptr;
+    const pb::DiskReport* previous = nullptr;
+    pb::VolumeEpoch volume_epoch;
     for (const auto& [name, report] : reports_) {
+      // A node has applied every cut up to its epoch. The old writer may have brought an empty disk there too.
+      if (report.volume_epoch().epoch() > volume_epoch.epoch()) volume_epoch = report.volume_epoch();
       if (report.volume_id() == 0) continue;
-      if (newest != nullptr && report.volume_id() != newest->volume_id()) {
-        return MakeRefusal("the disk of {} belongs to volume {:016x}, and that of {} to volume {:016x}", newest->node(),
-                           newest->volume_id(), name, report.volume_id());
+      if (previous != nullptr && report.volume_id() != previous->volume_id()) {
+        return MakeRefusal("the disk of {} belongs to volume {:016x}, and that of {} to volume {:016x}",
+                           previous->node(), previous->volume_id(), name, report.volume_id());
       }
-      if (newest == nullptr || report.volume_epoch().epoch() > newest->volume_epoch().epoch()) newest = &report;
+      previous = &report;
       plan_.generation = std::max(plan_.generation, report.generation() + 1);
       // Each field is set once, and never changed.
       plan_.volume.MergeFrom(report.metadata().volume());
       if (report.records().volume_id() == report.volume_id() && report.records().revision() > plan_.records.revision())
         plan_.records = report.records();
     }
-    if (newest == nullptr) return MakeRefusal("no node that answers has a disk of a volume");
+    if (previous == nullptr) return MakeRefusal("no node that answers has a disk of a volume");
     if (plan_.volume.volume_id() == 0) {
       return MakeRefusal(
           "no node that answers has stored the volume record, which release 0.2.1 and older ones do not");
     }
-    // A node has applied every cut up to its epoch.
-    *plan_.volume.mutable_volume_epoch() = newest->volume_epoch();
-    const uint32_t epoch = newest->volume_epoch().epoch() + kRebuildEpochMargin;
+    *plan_.volume.mutable_volume_epoch() = volume_epoch;
+    const uint32_t epoch = volume_epoch.epoch() + kRebuildEpochMargin;
     if (epoch >= Lsn::kMaxEpoch) return MakeRefusal("the volume has used all of its epochs");
     plan_.volume.mutable_volume_epoch()->set_epoch(epoch);
     plan_.volume.set_writer_confirms_reads(true);
@@ -69,8 +70,7 @@ class RebuildPlanner {
     for (const auto& [name, report] : reports_) {
       for (const pb::StoredMembership& stored : report.metadata().memberships()) {
         const pb::StoredMembership*& newest = stored_memberships_[stored.membership().segment()];
-        if (newest == nullptr || (stored.revision() > newest->revision()) != IsBugInjected("rebuild_from_stale_copy"))
-          newest = &stored;
+        if (newest == nullptr || stored.revision() > newest->revision()) newest = &stored;
       }
       for (const pb::DiskReport::Copy& copy : report.copies()) copies_[copy.copy_id()] = &copy;
     }
@@ -123,7 +123,7 @@ class RebuildPlanner {
       const pb::Copy& copy = rule.GetMembers()[index];
       const bool has_records = !IsLost(copy) && FindCopy(copy) != nullptr && FindCopy(copy)->has_records();
       const bool is_voter = std::cmp_less(index, stored.voters_size());
-      if (is_voter || (has_records && !IsBugInjected("rebuild_without_learners"))) *membership.add_voters() = copy;
+      if (is_voter || has_records) *membership.add_voters() = copy;
     }
     if (membership.voters_size() > stored.voters_size()) RecordProbe("rebuild.merged_voters");
 

@@ -135,9 +135,8 @@ absl::Status WaitForRebuild(Environment& environment, metadata::ClusterStore& cl
   HEXAD_RETURN_IF_ERROR(server.Listen(environment.GetNetwork(),
                                       options.listen_address.empty() ? options.address : options.listen_address));
   spdlog::error(
-      "the data directory belongs to volume {:016x}, but etcd has no volume. Start etcd's members on their own "
-      "directories or, if those are lost, run `hexad metadata rebuild`",
-      manifest.volume_id());
+      "the data directory is in use, but etcd has no volume. Start etcd's members on their own "
+      "directories or, if those are lost, run `hexad metadata rebuild`");
   while (true) {
     Sleep(options.registration_check_period / kRebuildPollsPerPeriod);
     const auto registration = cluster_store.ReadNodeRegistration(options.name, GetTime() + options.metadata_timeout);

@@ -26,7 +26,7 @@ class RebuildService {
   std::optional<metadata::Revision> records_revision_;
 };
 
-// For a node whose disk, with `manifest`, belongs to a volume, while etcd has none. It serves only DiskReportRequest,
+// For a node whose disk, with `manifest`, is in use, while etcd has no volume. It serves only DiskReportRequest,
 // and restarts the process once etcd has a volume. Returns only if it cannot read the disk or listen.
 absl::Status WaitForRebuild(Environment& environment, metadata::ClusterStore& cluster_store,
                             const StorageOptions& options, pb::Manifest manifest);

@@ -14,6 +14,7 @@ class RebuildOperator {
   // Also starts a mirror of the records, as each server has.
   explicit RebuildOperator(SimulatedCluster& cluster);
 
+  void StopMirror() { mirror_machine_.Kill(); }
   // No process reaches etcd from the first call until the second, which replaces it with an empty one.
   void StopEtcd();
   void StartEmptyEtcd();

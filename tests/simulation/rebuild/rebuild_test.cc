@@ -4,6 +4,7 @@
 
 #include "metadata/revocations.h"
 #include "protocol/log_segment.h"
+#include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
 #include "simulation/rebuild/rebuild_operator.h"
 
@@ -191,31 +192,49 @@ TEST_P(RebuildTest, KeepsUsersAndRevocationsThroughRepeatedRebuilds) {
   });
 }
 
-// The controller ends between creating segments and announcing them, and the writer uses them.
-TEST_P(RebuildTest, RecreatesSegmentsThatNoNodeHasHeardOf) {
-  configuration.controller.pages_per_segment = 16;
-  configuration.workload.group_count = 40;
-  configuration.has_shadow_log = true;
-  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+// The controller ends between creating a segment and announcing it. Through the log segment, the writer commits to it.
+TEST_P(RebuildTest, RecreatesASegmentThatNoNodeHasHeardOf) {
+  configuration.server_count = 0;
+  Scenario scenario(1, configuration);
+  RebuildOperator rebuild_operator(scenario);
+  PageEngine server(scenario, "server", "a");
+  scenario.GetSimulator().RunFiber([&](Environment&) {
+    ASSERT_TRUE(WaitUntil([&] { return server.IsPromoted(); }, 10s));
+    Sleep(2s);
     SimulatedKeyValueStore& store = scenario.GetSimulator().GetKeyValueStore();
-    const size_t segment_count = scenario.ReadVolume().memberships.size();
+    const auto segment = static_cast<SegmentId>(scenario.ReadVolume().memberships.size());
     for (const Machine* node : scenario.GetNodes()) store.BlockHost(*node);
     store.SetWriteObserver([&](const metadata::KeyValueTransaction&) {
-      if (scenario.ReadVolume().memberships.size() > segment_count) Scenario::CutPower(scenario.GetControllers());
+      if (scenario.ReadVolume().memberships.size() > segment) Scenario::CutPower(scenario.GetControllers());
     });
-    scenario.GetWorkload().StartBurst(10s);
-    ASSERT_TRUE(WaitUntil([&] { return scenario.GetShadowLog().ListPages().back().segment >= segment_count; }, 10s));
+    server.UseVolume([&](volume::Volume& volume) {
+      volume.RequestSegments(segment + 1);
+      WaitUntil([&] { return volume.GetSegmentCount() > segment; }, 10s, 1ms);
+    });
     store.SetWriteObserver(nullptr);
-    scenario.GetWorkload().StartBurst({});
-    Sleep(1s);
-    rebuild_operator.DestroyEtcd();
-    // Without the mirrored segment count, only the log segment shows the new segments.
-    for (Machine* node : scenario.GetNodes()) {
-      store.UnblockHost(*node);
-      if (GetParam() > 0) node->GetDisk().RemoveFile("mirrored_records").IgnoreError();
+    if (GetParam() > 0) {
+      // Without the mirrored segment count, only the log segment shows the new segment.
+      rebuild_operator.StopMirror();
+      RedoTransaction transaction;
+      PageEngine::AddPage({segment, 1}, "committed", transaction);
+      ASSERT_EQ(server.Commit(transaction, 5s), absl::OkStatus());
+      for (Machine* node : scenario.GetNodes()) node->GetDisk().RemoveFile("mirrored_records").IgnoreError();
+    } else {
+      Sleep(1s);
     }
+    server.GetMachine().CutPower();
+    rebuild_operator.DestroyEtcd();
+    for (const Machine* node : scenario.GetNodes()) store.UnblockHost(*node);
     ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
     EXPECT_GT(scenario.GetSimulator().GetProbeCount("rebuild.empty_segment"), 0);
+    server.GetMachine().Restart();
+    Sleep(1ms);
+    ASSERT_TRUE(WaitUntil([&] { return server.IsPromoted(); }, 10s));
+    server.UseVolume([&](volume::Volume& volume) {
+      Page page{};
+      ASSERT_EQ(volume.ReadPage({segment, 1}, volume.GetDurableLsn(), page, GetTime() + 10s), absl::OkStatus());
+      EXPECT_EQ(std::string_view(page.payload.data() + kSlotArrayOffset).starts_with("committed"), GetParam() > 0);
+    });
   });
 }
 

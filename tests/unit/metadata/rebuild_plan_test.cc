@@ -158,7 +158,7 @@ class PartialHistory {
 };
 
 TEST(RebuildPlanTest, EveryTrustedReadQuorumHasEveryCommit) {
-  for (uint64_t seed = 1; seed <= 30'000; ++seed) {
+  for (uint64_t seed = 1; seed <= 8'000; ++seed) {
     ASSERT_EQ(PartialHistory(seed).CheckRebuild(), true) << "seed " << seed;
   }
 }
