@@ -17,11 +17,13 @@ from promise_check.history import (
     Outcome,
     Read,
     Requirement,
+    Restore,
     ServerError,
     Transaction,
     load_history,
     save_history,
 )
+from promise_check.restore_check import check_restores
 
 ROW_COUNT = 2
 BULK_ROW_COUNT = 1000
@@ -109,7 +111,8 @@ class HistoryBuilder:
 
 
 def get_kinds(history):
-    return {violation.kind for violation in check_consistency(history) + check_availability(history)}
+    return {violation.kind for violation in check_consistency(history) + check_availability(history)
+            + check_restores(history)}
 
 
 @pytest.fixture
@@ -422,3 +425,23 @@ def test_saves_and_loads_history(builder, tmp_path):
     builder.add_expectation(Requirement.AVAILABLE, 0)
     save_history(builder.history, tmp_path / "history.jsonl.gz")
     assert load_history(tmp_path / "history.jsonl.gz") == builder.history
+
+
+@pytest.mark.parametrize(
+    "target_index, restored_indexes, entry_indexes, expected_kinds",
+    [
+        (1, [0, 1], [0, 1], set()),
+        (1, [0], [0], {"not_restored"}),
+        (0, [0, 1], [0, 1], {"restored_later"}),
+        (0, [0], [0, 1], {"restored_later", "torn"}),
+    ],
+)
+def test_compares_a_restore_with_its_target_time(target_index, restored_indexes, entry_indexes, expected_kinds):
+    builder = HistoryBuilder()
+    ids = [builder.add_write([stream]) for stream in range(3)]
+    # The writer continues, so no commit was in flight at a failover.
+    builder.change_write(ids[2], invoked=builder.history.transactions[1].invoked + 1)
+    excluded_ids = [ids[index] for index in range(3) if index not in restored_indexes]
+    builder.add_read("restore", excluded_ids, row_counts={ids[index]: ROW_COUNT for index in entry_indexes})
+    builder.history.restores.append(Restore("restore", builder.history.transactions[target_index].completed + 0.5))
+    assert builder.find_kinds() == expected_kinds

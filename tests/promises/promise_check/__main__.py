@@ -18,6 +18,7 @@ from . import runs
 from .availability import check_availability, measure_pauses
 from .consistency import check_consistency
 from .history import History, Outcome, load_history, save_history
+from .restore_check import check_restores
 from .schedule import Shard
 
 _MAX_EXAMPLES_PER_KIND = 5
@@ -54,6 +55,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shard", type=parse_shard, default=Shard(), help="the share of those kinds, such as 1/3")
     parser.add_argument("--small", action="store_true", help="use the fewest processes and connections, for few cores")
     parser.add_argument("--log-nodes", action="store_true", help="add log nodes, and their scenarios")
+    parser.add_argument(
+        "--restores",
+        type=int,
+        default=0,
+        help="add a backup and a rebuild of etcd, and check this many restores of each cluster to random times",
+    )
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--dsn", help="record on these existing servers and inject no faults: the output of hexad dsn")
@@ -72,7 +79,7 @@ def split_dsn(dsn: str) -> dict[str, str]:
 
 
 def report_verdict(history: History, figures: runs.Figures, label: str) -> bool:
-    violations = history.violations + check_consistency(history) + check_availability(history)
+    violations = history.violations + check_consistency(history) + check_availability(history) + check_restores(history)
     counts: Counter[str] = Counter()
     for violation in violations:
         counts[violation.kind] += 1
@@ -118,6 +125,7 @@ def run_seed(arguments: argparse.Namespace, seed: int, duration: float, output_d
         arguments.proxy,
         arguments.shard,
         arguments.log_nodes,
+        arguments.restores,
     )
     start = time.monotonic()
     if arguments.dsn:

@@ -67,6 +67,13 @@ class BulkRead(NamedTuple):
     row_counts: dict[int, int]  # All rows of the bulk table, by transaction id.
 
 
+class Restore(NamedTuple):
+    """A cluster that was restored from the backup. Its contents are the Read with this `server`."""
+
+    server: str
+    target_time: float
+
+
 class Conflict(NamedTuple):
     """A unique violation, which reveals that the transaction that inserts the same key has committed."""
 
@@ -118,6 +125,7 @@ class History:
     transactions: list[Transaction] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     bulk_reads: list[BulkRead] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
     conflicts: list[Conflict] = field(default_factory=list)
     errors: list[ServerError] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
@@ -149,6 +157,8 @@ def load_history(path: Path) -> History:
                     history.reads.append(Read(**fields))
                 case "bulk_reads":
                     history.bulk_reads.append(BulkRead(**fields))
+                case "restores":
+                    history.restores.append(Restore(**fields))
                 case "conflicts":
                     history.conflicts.append(Conflict(**fields))
                 case "errors":

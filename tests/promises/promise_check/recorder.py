@@ -213,8 +213,13 @@ class Recorder:
         self.history.reads.append(read)
 
     def read_final_state(self, connection: Connection, token: CommitToken) -> bool:
-        if not self._wait_for_token(connection, token):
+        if not self._wait_for_token(connection, token) or not (read := self.read_all_entries(connection)):
             return False
+        self.history.reads.append(read._replace(awaited_id=token.transaction_id, is_final=True))
+        return True
+
+    def read_all_entries(self, connection: Connection) -> Read | None:
+        """Returns the heads and every entry of one snapshot, for the caller to record."""
         invoked = time.monotonic()
         reply = self.execute(
             connection,
@@ -222,7 +227,7 @@ class Recorder:
             "SELECT count(*) FROM promise_entries WHERE transaction_id >= 0; COMMIT",
         )
         if reply.message:
-            return False
+            return None
         _, head_rows, entry_rows, [[indexed_row_count]], _ = reply.results
         if int(indexed_row_count) != len(entry_rows):
             self.record_violation(
@@ -231,19 +236,14 @@ class Recorder:
                 f"{connection.server} has {len(entry_rows)} entry rows, "
                 f"and counts {indexed_row_count} by the indexed column",
             )
-        self.history.reads.append(
-            Read(
-                connection.server,
-                connection.is_writer,
-                invoked,
-                time.monotonic(),
-                self._parse_heads(connection, head_rows, statements.HEAD_ROW_COUNT),
-                self._count_entries(connection, entry_rows),
-                token.transaction_id,
-                True,
-            )
+        return Read(
+            connection.server,
+            connection.is_writer,
+            invoked,
+            time.monotonic(),
+            self._parse_heads(connection, head_rows, statements.HEAD_ROW_COUNT),
+            self._count_entries(connection, entry_rows),
         )
-        return True
 
     def _wait_for_token(self, connection: Connection, token: CommitToken | None) -> bool:
         return not token or not self.execute(connection, f"SELECT hexad_wait_for_lsn({token.lsn})").message

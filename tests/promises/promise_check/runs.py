@@ -13,11 +13,12 @@ from typing import Any
 
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from . import audits, bulk, faults
+from . import audits, bulk, clock_faults, faults, restores
 from .background_load import BackgroundLoad
 from .cluster import Cluster
 from .history import History
 from .runbook import Operator
+from .scenarios import destroy_etcd
 from .schedule import Schedule, Shard
 from .workload import CheckAborted, ProxyDsns, Workload
 
@@ -35,6 +36,7 @@ class RunOptions:
     uses_proxies: bool = False
     shard: Shard = Shard()
     has_log_nodes: bool = False
+    restore_count: int = 0  # Unless 0, the cluster has a backup.
 
 
 def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[str]:
@@ -135,11 +137,15 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
     permitted_faults, skip_messages = faults.select_faults(options.binary, has_namespaces)
     if options.uses_proxies:
         permitted_faults += faults.select_proxy_faults(has_namespaces)
+    if options.restore_count:
+        # A restore's target is a time of the writer's clock.
+        permitted_faults = [fault for fault in permitted_faults if fault.__module__ != clock_faults.__name__]
     figures: Figures = {"skipped_faults": skip_messages}
     cluster = Cluster(options.binary, output_directory / "cluster", options.time_scale)
     with ExitStack() as stack:
         stack.callback(cluster.shut_down)
         flags = draw_cluster_flags(random.Random(f"cluster/{seed}"), options)
+        flags += [f"--backup={restores.format_store_url(output_directory)}"] if options.restore_count else []
         cluster.create(flags + ["--netns"] * has_namespaces, options.uses_proxies)
         servers = cluster.select_names("server")
         dsns = {server: cluster.get_dsn(server) for server in servers}
@@ -155,6 +161,10 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
             figures["redo_bytes_per_row_and_copy"] = audits.check_write_traffic(cluster, workload)
             load = start_load(stack, load_dsn, seed, options, output_directory)
             workload.start_clients()
+            start_time = time.time()
+            if options.restore_count:
+                restores.wait_for_current_backup(operator)
+                schedule.run_scenario(destroy_etcd)
             schedule.run_episodes(duration, options.is_exhaustive)
             logging.info("== final state")
             workload.stop_clients()
@@ -166,6 +176,8 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
             cluster.start_processes(servers)
             workload.read_final_states()
             figures["requests_per_page_read"] = audits.check_read_traffic(cluster, workload)
+            if options.restore_count:
+                figures["backup"] = restores.record_restores(operator, start_time, options.restore_count, seed)
     for description in cluster.unexpected_exits:
         workload.recorder.record_violation("process", "unexpected_exit", description)
     workload.recorder.history.violations += audits.check_logs(output_directory)
@@ -173,7 +185,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
 
 
 def delete_data(output_directory: Path) -> None:
-    for directory in output_directory.glob("cluster/*/data"):
+    for directory in [*output_directory.glob("cluster/*/data"), *output_directory.glob("store")]:
         shutil.rmtree(directory)
 
 

@@ -137,6 +137,21 @@ def destroy_site_in_power_loss(operator: Operator, generator: random.Random) -> 
     operator.recover_from_damage()
 
 
+def destroy_etcd(operator: Operator, generator: random.Random) -> None:
+    """etcd loses its data under load, during a membership change and together with a site. It is then rebuilt."""
+    cluster = operator.cluster
+    site, other_site = generator.sample(SITES, 2)
+    with cluster.spawn_command("node", "drain", generator.choice(cluster.select_names("storage", other_site))) as drain:
+        time.sleep(generator.uniform(0, 1))
+        drain.kill()
+    cluster.apply_action("wipe", sorted({*cluster.select_names("etcd"), *cluster.select_names(site=site)}))
+    timeout = round(60 * operator.time_scale)
+    cluster.require_command("metadata", "rebuild", f"--declare-lost=site-{site}", f"--timeout={timeout}")
+    operator.expect_commit("P1", "etcd rebuilt after its loss with a site")
+    operator.resume_all()
+    operator.recover_from_damage()
+
+
 def declare_site_lost_with_damaged_tails(operator: Operator, generator: random.Random) -> None:
     """One site's last WAL groups are damaged and another is declared lost, so no writer opens until it returns."""
     cluster = operator.cluster

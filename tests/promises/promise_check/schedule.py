@@ -55,17 +55,17 @@ class Schedule:
         deadline = time.monotonic() + duration
         if self._cluster.select_nodes(are_log_nodes=True):
             for scenario in LOG_SCENARIOS:
-                self._run_scenario(scenario)
+                self.run_scenario(scenario)
         is_scenario_next = False
         while time.monotonic() < deadline or (is_exhaustive and self._required_names - set(self.counts)):
             if is_scenario_next:
-                self._run_scenario(next(self._scenarios))
+                self.run_scenario(next(self._scenarios))
             else:
                 self._run_faults([next(self._faults) for _ in range(self._random.randint(2, 6))])
             is_scenario_next = not is_scenario_next and (self._random.random() < 0.5 or is_exhaustive)
             time.sleep(self._random.uniform(0, 1.5))
 
-    def _run_scenario(self, scenario: Scenario) -> None:
+    def run_scenario(self, scenario: Scenario) -> None:
         self._operator.wait_for_health()
         self._operator.expect_commit("P2", "no fault")
         logging.info("== scenario %s", scenario.__name__)

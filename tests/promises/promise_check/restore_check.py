@@ -1,0 +1,52 @@
+"""Checks each restore against its target time. Pure. consistency.py checks that its Read is a prefix of the log."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from .consistency import describe_event
+from .history import History, Outcome, Read, Restore, Transaction, Violation
+
+# For the conversion between the monotonic clock and the writer's.
+_CLOCK_TOLERANCE = 0.001
+# After the start of a transaction. A writer that acknowledges one which began this much later had not failed.
+_FAILOVER_WINDOW = (0.5, 1.5)
+
+
+def was_in_flight_at_failover(history: History, transaction: Transaction) -> bool:
+    """Such a commit has no time of its own (docs/backup.md)."""
+    start, end = (transaction.invoked + delay for delay in _FAILOVER_WINDOW)
+    return not any(
+        item.outcome == Outcome.ACKNOWLEDGED and item.server == transaction.server and start <= item.invoked <= end
+        for item in history.transactions
+    )
+
+
+def check_restore(history: History, restore: Restore, read: Read) -> Iterator[Violation]:
+    subject = f"{restore.server}, to the time {restore.target_time:.3f},"
+    append_counts: Counter[int] = Counter()
+    for transaction in history.transactions:
+        if transaction.id in read.row_counts:
+            append_counts.update(transaction.streams)
+            is_later = transaction.invoked > restore.target_time + _CLOCK_TOLERANCE
+            if is_later and not was_in_flight_at_failover(history, transaction):
+                yield Violation("backup", "restored_later", f"{subject} has {describe_event(transaction)}")
+        elif (
+            transaction.outcome == Outcome.ACKNOWLEDGED
+            and transaction.completed < restore.target_time - _CLOCK_TOLERANCE
+        ):
+            yield Violation("backup", "not_restored", f"{subject} lacks {describe_event(transaction)}")
+    for head in read.heads:
+        if head.length != append_counts[head.stream]:
+            detail = f"{subject} has {head}, and the entry rows of {append_counts[head.stream]} appends to that stream"
+            yield Violation("backup", "torn", detail)
+
+
+def check_restores(history: History) -> list[Violation]:
+    servers = {restore.server for restore in history.restores}
+    reads = {read.server: read for read in history.reads if read.server in servers and read.row_counts}
+    empty_read = Read("", False, 0, 0, [], {})
+    return [
+        violation
+        for restore in history.restores
+        for violation in check_restore(history, restore, reads.get(restore.server, empty_read))
+    ]

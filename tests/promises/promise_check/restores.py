@@ -1,0 +1,101 @@
+"""Restores the backup of a checked cluster to random times, and records what each restored cluster holds."""
+
+import json
+import logging
+import random
+import shutil
+import time
+from contextlib import closing
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+from . import bulk
+from .cluster import Cluster
+from .connection import Connection
+from .history import Restore
+from .recorder import Recorder
+from .runbook import Operator
+from .workload import CheckAborted, wait_until
+
+_RESTORED_FLAGS = [
+    "--nodes-per-site=2",
+    "--replicas=0",
+    "--proxies=0",
+    "--etcd-members=3",
+    "--cache-size=64MiB",
+    "--set=storage.redo_memory=64MiB",
+    "--set=storage.max_spin_duration=0us",
+    "--set=server.max_spin_duration=0us",
+]
+
+
+def format_store_url(output_directory: Path) -> str:
+    return f"file://{output_directory}/store"
+
+
+def parse_time(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def wait_for_current_backup(operator: Operator) -> dict[str, Any]:
+    """Returns the backup's status once the time of the call is restorable, so every gap must heal."""
+    start_time = time.time()
+
+    def get_current_status() -> dict[str, Any] | None:
+        is_successful, output = operator.cluster.try_command("backup", "status", "--json")
+        status: dict[str, Any] = json.loads(output) if is_successful else {}
+        return status if status.get("latest_time") and parse_time(status["latest_time"]) >= start_time else None
+
+    return wait_until(get_current_status, 120 * operator.time_scale, "the backup is current")
+
+
+def draw_target_times(status: dict[str, Any], start_time: float, count: int, generator: random.Random) -> list[float]:
+    """Returns restorable times from `start_time` on, in seconds since 1970."""
+    ranges = [(max(start_time, parse_time(item["earliest_time"])), parse_time(item["latest_time"]))
+              for item in status["ranges"]]
+    ranges = [(first, last) for first, last in ranges if first < last]
+    return [generator.uniform(*item) for item in generator.choices(ranges, [b - a for a, b in ranges], k=count)]
+
+
+def record_restore(source: Cluster, recorder: Recorder, name: str, target_time: float, time_scale: float) -> None:
+    output_directory = source.directory.parent
+    restored = Cluster(source.binary, output_directory / name, time_scale)
+    flags = [
+        f"--restore-from={format_store_url(output_directory)}",
+        f"--backup-key={source.directory}/admin/backup_key",
+        f"--to-time={datetime.fromtimestamp(target_time, timezone.utc).isoformat()}",
+    ]
+    try:
+        restored.create(flags + _RESTORED_FLAGS, uses_proxies=False)
+        with closing(Connection(name, f"{restored.get_dsn()} connect_timeout=60", 120 * time_scale)) as connection:
+            # Its contents are as old as a replica's may be.
+            connection.is_writer = False
+            read = recorder.read_all_entries(connection)
+            if not read or not bulk.read_table(recorder, connection, hold_duration=0):
+                raise CheckAborted(f"{name} cannot be read")
+        recorder.history.reads.append(read)
+        recorder.history.restores.append(Restore(name, target_time - time.time() + time.monotonic()))
+        wait_until(lambda: restored.try_command("status", "--wait")[0], 120 * time_scale, f"{name} is healthy")
+        is_successful, output = restored.try_command("verify")
+        if not is_successful:
+            recorder.record_violation("backup", "verify_failed", f"{name}: {output}")
+    finally:
+        restored.shut_down()
+        restored.copy_logs(output_directory / f"{name}-logs")
+        shutil.rmtree(restored.directory, ignore_errors=True)
+
+
+def record_restores(operator: Operator, start_time: float, count: int, seed: int) -> dict[str, Any]:
+    """Stops the operator's cluster. `start_time` follows the creation of the tables. Returns figures for the report."""
+    logging.info("== restores")
+    cluster = operator.cluster
+    status = wait_for_current_backup(operator)
+    is_successful, output = cluster.try_command("backup", "verify")
+    if not is_successful:
+        operator.recorder.record_violation("backup", "verify_failed", output)
+    cluster.shut_down()
+    target_times = draw_target_times(status, start_time, count, random.Random(f"restores/{seed}"))
+    for index, target_time in enumerate(target_times):
+        record_restore(cluster, operator.recorder, f"restore-{index + 1}", target_time, operator.time_scale)
+    return {"restore_count": count, "gap_count": status["gap_count"]}
