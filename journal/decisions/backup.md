@@ -28,6 +28,13 @@ Snapshots at a quarter of a segment's size would then upload up to 7 times the l
   collector. The first guard read the store again after a long delay, but a suspended machine's clock shows none. The refresh is now periodic, and the
   collector deletes nothing unless its checkpoint is the newest. `ArchiverThatResumesAfterALongPauseForksAndDeletesNothing` found it.
 
+## Filling a gap
+
+A power loss leaves the last second of the log unarchived, and a gap made every changed segment upload a snapshot before any later point was restorable.
+The archiver now reads that redo from the nodes, with the requests that gossip uses. It does so only where it would otherwise write a gap: a standby's
+redo is better, since nodes have no seal times. Giving the filled commits the time of their predecessor was rejected, because a restore would then have
+commits that began after its target. So the filled span stays unrestorable, and only the snapshots are saved.
+
 ## Not done
 
-A gap is not filled from the nodes' WAL. An incremental snapshot reads every page of a changed segment, and uploads only the changed ones.
+An incremental snapshot reads every page of a changed segment, and uploads only the changed ones.

@@ -13,6 +13,7 @@ hexad_add_library(backup_service
     node_job.cc
     node_service.cc
     archiver/archiver.cc
+    archiver/gap_filler.cc
     archiver/garbage_collector.cc
     archiver/log_encoder.cc
     archiver/log_follower.cc

@@ -38,6 +38,9 @@ struct ArchiverOptions {
   size_t spool_memory_bytes = size_t{256} << 20;
   uint64_t spool_disk_bytes = uint64_t{16} << 30;
 
+  // A gap of up to this many records is filled from the storage nodes. The archiver holds about 150 bytes for each.
+  uint64_t max_filled_record_count = 4'000'000;
+
   // This many log runs of one level become one of the next: by default those of 32 s, and then those of 17 min.
   size_t merge_fan_in = 32;
   uint32_t max_merge_level = 2;

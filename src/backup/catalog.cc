@@ -55,6 +55,9 @@ void TrimCatalog(int64_t time_us, pb::Catalog& catalog) {
   RemovePrefix(*catalog.mutable_log_runs(), [&](const pb::LogRun& run, const pb::LogRun& next) {
     return run.last().lsn() <= replay_start && next.first().time_us() <= time_us;
   });
+  RemovePrefix(*catalog.mutable_untimed_spans(), [&](const pb::UntimedSpan& span, const auto&) {
+    return span.after().lsn() <= catalog.log_runs(0).begin_lsn();
+  });
   RemovePrefix(*catalog.mutable_user_sets(),
                [&](const auto&, const pb::UserSet& next) { return next.lsn() <= catalog.log_runs(0).begin_lsn(); });
 }
@@ -120,6 +123,7 @@ absl::Status ApplyLogObject(const pb::ObjectHeader& header, pb::Catalog& catalog
   catalog.set_log_number(catalog.log_number() + 1);
   catalog.set_log_id(header.id());
   *catalog.add_log_runs() = entry.log_run();
+  if (entry.has_untimed_span()) *catalog.add_untimed_spans() = entry.untimed_span();
   if (entry.has_volume()) *catalog.mutable_volume() = entry.volume();
   catalog.mutable_user_sets()->MergeFrom(entry.user_sets());
   while (catalog.segments_size() < segment_count) {
@@ -162,12 +166,17 @@ std::vector<RestorableRange> ListRestorableRanges(const pb::Catalog& catalog) {
       }
       return true;
     };
-    if (!std::ranges::all_of(catalog.segments(), raise_first_point) || range.last.time_us() < catalog.horizon_us()) {
-      continue;
+    if (!std::ranges::all_of(catalog.segments(), raise_first_point)) continue;
+    for (const pb::UntimedSpan& untimed : catalog.untimed_spans()) {
+      if (untimed.after().lsn() <= range.first.lsn() || untimed.before().lsn() >= range.last.lsn()) continue;
+      ranges.push_back({std::exchange(range.first, untimed.after()), untimed.before()});
     }
-    range.first.set_time_us(std::max(range.first.time_us(), catalog.horizon_us()));
     ranges.push_back(std::move(range));
   }
+  std::erase_if(ranges, [&](const RestorableRange& range) {
+    return range.last.lsn() < range.first.lsn() || range.last.time_us() < catalog.horizon_us();
+  });
+  for (RestorableRange& range : ranges) range.first.set_time_us(std::max(range.first.time_us(), catalog.horizon_us()));
   return ranges;
 }
 

@@ -30,12 +30,12 @@ constexpr size_t kMaxLoggedNameBytes = 100;
 // here.
 constexpr std::array kPermissions = {
     Permission{"hexad.pb.CompareCopiesRequest", kStorage},
-    Permission{"hexad.pb.FetchDeltaRequest", kStorage},
+    Permission{"hexad.pb.FetchDeltaRequest", kStorage | kArchiver},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
-    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
+    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer | kArchiver},
     Permission{"hexad.pb.ReadChainPointsRequest", kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},

@@ -6,6 +6,7 @@
 #include <deque>
 #include <mutex>
 
+#include "backup/archiver/gap_filler.h"
 #include "backup/archiver/garbage_collector.h"
 #include "backup/archiver/log_encoder.h"
 #include "backup/archiver/log_merger.h"
@@ -42,7 +43,9 @@ struct Term {
   const std::shared_ptr<LogMerger> merger;
   const std::shared_ptr<GarbageCollector> collector;
   bool has_entry = false;
-  bool has_accepted_gap = false;
+  // These two concern a gap before the first entry. `missing_log` is empty if the nodes could not fill it.
+  bool has_discarded_spool = false;
+  std::optional<std::vector<LogPiecePointer>> missing_log;
 };
 
 bool HaveSameUsers(const pb::UserSet& left, const pb::UserSet& right) {
@@ -170,9 +173,11 @@ class Archiver::Components {
     if (spool_.IsEmpty() || GetTime() - *wait_start_time_ < GetTakeoverDelay()) return absl::OkStatus();
     wait_start_time_.reset();
     HEXAD_RETURN_IF_ERROR(CheckCreationIsExclusive(archive_->GetStore()));
-    term_.emplace(TermContext{environment_, options_, *archive_, view_, *follower_, *merge_loop_});
+    term_.emplace(CreateTermContext());
     return absl::OkStatus();
   }
+
+  TermContext CreateTermContext() { return {environment_, options_, *archive_, view_, *follower_, *merge_loop_}; }
 
   // After a pause, the log objects that follow the catalog may have been deleted, and would be created again. A pause
   // can also stop the clock, so the refreshes are periodic.
@@ -209,20 +214,14 @@ class Archiver::Components {
       if (!term_ || !status.ok()) return status;
     }
     const TimePoint start_time = GetTime();
-    const std::vector<LogPiecePointer> pieces = spool_.ReadPieces(options_.max_entry_bytes);
+    std::vector<LogPiecePointer> pieces = spool_.ReadPieces(options_.max_entry_bytes);
     if (pieces.empty()) return absl::OkStatus();
+    const Lsn spool_begin = pieces.front()->begin;
+    if (spool_begin > GetArchivedLsn()) {
+      if (!PrepareGap(spool_begin)) return metadata_status_;
+      pieces.insert(pieces.begin(), term_->missing_log->begin(), term_->missing_log->end());
+    }
     const bool has_gap = pieces.front()->begin > GetArchivedLsn();
-    // A standby may have the missing redo.
-    if (has_gap && term_->has_entry) {
-      EndTerm();
-      return absl::OkStatus();
-    }
-    if (has_gap && !std::exchange(term_->has_accepted_gap, true)) {
-      DiscardSpooledLog();
-      return absl::OkStatus();
-    }
-    // Only a later read of etcd shows every segment that has a record in the gap.
-    if (has_gap && metadata_lsn_ < pieces.front()->begin) return metadata_status_;
 
     ObjectContents contents;
     contents.header.set_id(environment_.DrawRandom());
@@ -259,11 +258,43 @@ class Archiver::Components {
     return absl::OkStatus();
   }
 
-  // After a gap, no point is restorable before the next snapshots, which are of the newest redo. Archiving the older
-  // redo would only keep the spool full, and so cause the next gap.
-  void DiscardSpooledLog() {
+  // Returns true once the next entry may follow `missing_log`, which fills the gap up to `spool_begin` or is empty.
+  bool PrepareGap(Lsn spool_begin) {
+    // A standby may have the missing redo, with its seal times.
+    if (term_->has_entry) {
+      EndTerm();
+      return false;
+    }
+    const bool has_overflowed = spool_.HasGap() || !follower_->GetStatus().ok();
+    if (!term_->missing_log && has_overflowed && DiscardSpoolOnce()) return false;
+    // Only a later read of etcd shows every segment that has a record in the gap.
+    if (metadata_lsn_ < spool_begin) return false;
+    if (!term_->missing_log) term_->missing_log = FillGap(spool_begin);
+    // The spool drops a piece whose file is unreadable.
+    if (!term_->missing_log->empty() && term_->missing_log->back()->end != spool_begin) term_->missing_log->clear();
+    return !term_->missing_log->empty() || !DiscardSpoolOnce();
+  }
+
+  std::vector<LogPiecePointer> FillGap(Lsn end) {
+    if (GetArchivedLsn() == Lsn()) return {};
+    absl::StatusOr<std::vector<LogPiecePointer>> pieces = FetchMissingLog(CreateTermContext(), GetArchivedLsn(), end);
+    if (!pieces.ok()) {
+      spdlog::warn("cannot fetch the redo from LSN {} to {} from the storage nodes: {}", GetArchivedLsn(), end,
+                   GetMessage(pieces.status()));
+      return {};
+    }
+    RecordProbe("backup.gap_filled");
+    spdlog::info("fetched the redo from LSN {} to {} from the storage nodes", GetArchivedLsn(), end);
+    return *std::move(pieces);
+  }
+
+  // Archiving the older redo of a spool that has overflowed would keep it full, and so cause the next gap. Nor is any
+  // of it restorable after a gap that stays, since the next snapshots are of the newest redo.
+  bool DiscardSpoolOnce() {
+    if (std::exchange(term_->has_discarded_spool, true)) return false;
     spool_.TrimUpTo(follower_->GetStatus().ok() ? spool_.GetLastBegin() : follower_->GetPosition());
     follower_->AcceptGap();
+    return true;
   }
 
   void CompleteEntry(pb::LogEntry& entry) {
@@ -291,6 +322,7 @@ class Archiver::Components {
   }
 
   void HandleWrittenEntry() {
+    term_->missing_log.reset();
     if (!std::exchange(term_->has_entry, true)) {
       RecordProbe("backup.term_started");
       spdlog::info("archiving the log from LSN {} to the backup {}",

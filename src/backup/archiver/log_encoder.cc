@@ -117,6 +117,10 @@ absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::s
         std::ranges::find_if(log.points, [](const Point& point) { return point.seal_time.has_value(); });
     log.points.front().seal_time = sealed != log.points.end() ? *sealed->seal_time : now;
   }
+  const bool is_untimed = std::ranges::any_of(pieces, &LogPiece::is_untimed);
+  if (is_untimed && std::ranges::none_of(log.points, [](const Point& point) { return point.seal_time.has_value(); })) {
+    log.points.back().seal_time = now;
+  }
   const WallTime max_time = now + kMaxClockLead;
   for (const Point& point : log.points) {
     time_us = point.seal_time ? std::max(time_us, std::min(*point.seal_time, max_time).time_since_epoch().count())
@@ -124,6 +128,10 @@ absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::s
     log_run.mutable_last()->set_lsn(point.lsn.GetValue());
     log_run.mutable_last()->set_time_us(time_us);
     if (!log_run.has_first()) *log_run.mutable_first() = log_run.last();
+    if (is_untimed && point.seal_time && !entry.has_untimed_span()) {
+      *entry.mutable_untimed_span()->mutable_before() = head;
+      *entry.mutable_untimed_span()->mutable_after() = log_run.last();
+    }
     value.clear();
     AppendFixed(time_us, value);
     HEXAD_RETURN_IF_ERROR(writer.AddEntry({kPointPage, point.lsn, value}));

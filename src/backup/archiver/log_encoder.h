@@ -12,7 +12,8 @@ namespace hexad::backup {
 // `head`. Sets `log_run` and `segment_log_bytes` in the entry of `log_object`, whose header has its id.
 //
 // Times never fall. A batch without a seal time, which a new writer has taken from the storage nodes, follows its
-// predecessor at once. DataLoss unless there is one record for every LSN. Suspends.
+// predecessor at once. Untimed pieces come first, and set `untimed_span`. DataLoss unless there is one record for every
+// LSN. Suspends.
 absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::span<const LogPiecePointer> pieces,
                           const pb::LogPoint& head, WallTime now, ObjectContents& log_object);
 

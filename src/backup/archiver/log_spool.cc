@@ -88,6 +88,11 @@ void LogSpool::AppendPiece(const LogPiece& piece) {
   entry.is_growing = size != 0 && entry.size < options_.spool_memory_bytes / kPiecesInMemory;
 }
 
+bool LogSpool::HasGap() const {
+  const auto is_gap = [](const Entry& entry, const Entry& next) { return entry.end != next.begin; };
+  return std::ranges::adjacent_find(entries_, is_gap) != entries_.end();
+}
+
 std::vector<LogPiecePointer> LogSpool::ReadPieces(size_t max_bytes) {
   const std::scoped_lock lock(mutex_);
   std::vector<LogPiecePointer> pieces;

@@ -18,6 +18,8 @@ struct LogPiece {
   Lsn begin;
   Lsn end;
   std::string chunks;
+  // It is from the storage nodes, which have no seal times. Only its last record is marked as a transaction's end.
+  bool is_untimed = false;
 };
 
 using LogPiecePointer = std::shared_ptr<const LogPiece>;
@@ -40,6 +42,7 @@ class LogSpool {
   // Requires a piece.
   [[nodiscard]] Lsn GetBegin() const { return entries_.front().begin; }
   [[nodiscard]] Lsn GetLastBegin() const { return entries_.back().begin; }
+  [[nodiscard]] bool HasGap() const;
   [[nodiscard]] uint64_t GetBytes() const { return memory_bytes_ + disk_bytes_; }
   // The oldest pieces, up to a gap or to about `max_bytes`. Drops one whose file cannot be read. Suspends.
   std::vector<LogPiecePointer> ReadPieces(size_t max_bytes);

@@ -122,6 +122,7 @@ TEST_F(ArchiverTest, ReportsAndHealsAGapAfterAFullStore) {
   configuration.volume.replica_backlog_bytes = 32 << 10;
   options.spool_memory_bytes = 16 << 10;
   options.spool_disk_bytes = 32 << 10;
+  options.max_filled_record_count = 0;
   RunScript([&] {
     store.options.capacity_bytes = 0;
     source->RunLoad(3s);
@@ -159,6 +160,7 @@ TEST_F(ArchiverTest, HealsAGapUnderLoadWithASmallSpool) {
   options.spool_memory_bytes = 16 << 10;
   options.spool_disk_bytes = 32 << 10;
   options.takeover_timeout = 1s;
+  options.max_filled_record_count = 0;
   RunScript([&] {
     store.options.is_available = false;
     source->RunLoad(3s);
@@ -168,6 +170,36 @@ TEST_F(ArchiverTest, HealsAGapUnderLoadWithASmallSpool) {
     source->RunLoad(1s);
     EXPECT_EQ(source->GetProbeCount("backup.gap"), 1);
     EXPECT_TRUE(source->CheckRestore({.time_us = time_us}).ok());
+  });
+}
+
+TEST_F(ArchiverTest, FillsTheGapOfAPowerLossFromTheNodes) {
+  options.min_snapshot_log_bytes = UINT64_MAX;
+  configuration.storage.materializes_when_idle = false;
+  configuration.storage.redo_memory_bytes = 64 << 20;
+  configuration.storage.min_deferred_page_count = 0;
+  configuration.storage.max_write_amplification = 0;
+  RunScript([&] {
+    const auto count_snapshots = [&] { return source->OpenArchive().GetCatalog().segments(0).snapshots_size(); };
+    const int snapshot_count = count_snapshots();
+    for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
+    source->RunLoad(500ms);
+    const int64_t untimed_us = ArchivedCluster::GetWallTimeUs();
+    // The nodes move the redo to their delta files, and the gap crosses two cuts.
+    for (Machine* server : GetCluster().GetServers()) server->Kill();
+    Sleep(5s);
+    for (Machine* server : GetCluster().GetServers()) server->Restart();
+    source->GetOperator().RequireCommit();
+    source->RunLoad(300ms);
+    for (Machine* machine : GetCluster().GetMachines()) machine->CutPower();
+    for (Machine* machine : GetCluster().GetMachines()) machine->Restart();
+    source->RequireCurrentBackup();
+    EXPECT_GT(source->GetProbeCount("backup.delta_fetched"), 0);
+    EXPECT_EQ(source->GetProbeCount("backup.gap"), 0);
+    EXPECT_EQ(count_snapshots(), snapshot_count);
+    EXPECT_EQ(CountRanges(), 2);
+    EXPECT_TRUE(absl::IsOutOfRange(source->CheckRestore({.time_us = untimed_us}).status()));
+    source->CheckRandomRestores(10);
   });
 }
 
@@ -227,8 +259,7 @@ TEST_F(ArchiverTest, ArchiverThatResumesAfterALongPauseForksAndDeletesNothing) {
   });
 }
 
-// Litestream 1084: a restore by time failed after retention had run. Neon 707: collection removed images that later
-// deltas needed.
+// Litestream 1084: a restore by time failed after retention had run.
 TEST_F(ArchiverTest, RetentionBoundsTheStoreAndKeepsEveryAdvertisedPoint) {
   options.retention = 4s;
   options.min_snapshot_log_bytes = UINT64_MAX;
@@ -268,31 +299,61 @@ TEST_F(ArchiverTest, RetentionKeepsThePinnedTargetUntilThePinExpires) {
   });
 }
 
-// WAL-G 1723 and 177: incremental restores left zeroed pages, and a chain of two increments failed.
-TEST_F(ArchiverTest, ChainOfIncrementalSnapshotsRestoresEveryPage) {
-  configuration.volume.replica_backlog_bytes = 1 << 10;
-  configuration.workload.group_count = 40;
+// Neon 707: collection removed images that later deltas needed.
+TEST_F(ArchiverTest, CollectionKeepsTheOldLayerOfANewSnapshot) {
+  options.retention = 2s;
+  options.max_collection_period = 250ms;
   options.min_snapshot_log_bytes = UINT64_MAX;
   RunScript([&] {
-    source->RunLoad(4s);
-    Workload& workload = GetCluster().GetWorkload();
-    const auto count_layers = [&] {
-      return source->OpenArchive().GetCatalog().segments(0).snapshots().rbegin()->layers_size();
+    source->RunLoad(3s);
+    GetCluster().GetWorkload().SetWritesEnabled(false);
+    Sleep(2s);
+    const auto get_base_layer = [&] {
+      return source->OpenArchive().GetCatalog().segments(1).snapshots().rbegin()->layers(0);
     };
-    for (int count = 0; count < 8 && count_layers() < 3; ++count) {
-      // Each restart of all servers without an archiver leaves a gap.
-      for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
-      workload.SetWritesEnabled(true);
-      source->GetOperator().RequireCommit();
-      workload.SetWritesEnabled(false);
-      for (Machine* server : GetCluster().GetServers()) server->Restart();
-      for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
-      source->RequireCurrentBackup();
-    }
-    EXPECT_GE(count_layers(), 3);
+    const pb::SortedRun base_layer = get_base_layer();
+    const int64_t time_us = ArchivedCluster::GetWallTimeUs();
+    Sleep(3 * options.retention);
+    ASSERT_GT(source->OpenArchive().GetCatalog().horizon_us(), time_us);
+    ASSERT_EQ(get_base_layer().id(), base_layer.id());
     source->CheckRandomRestores(3);
   });
 }
+
+class IncrementalSnapshotTest : public ArchiverTest {
+ protected:
+  void CheckRestoresWithLayers(int layer_count) {
+    configuration.volume.replica_backlog_bytes = 1 << 10;
+    configuration.workload.group_count = 40;
+    options.max_filled_record_count = 0;
+    options.min_snapshot_log_bytes = UINT64_MAX;
+    RunScript([&] {
+      source->RunLoad(4s);
+      Workload& workload = GetCluster().GetWorkload();
+      const auto count_layers = [&] {
+        return source->OpenArchive().GetCatalog().segments(0).snapshots().rbegin()->layers_size();
+      };
+      for (int count = 0; count < 8 && count_layers() < layer_count; ++count) {
+        // Each restart of all servers without an archiver leaves a gap.
+        for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
+        workload.SetWritesEnabled(true);
+        source->GetOperator().RequireCommit();
+        workload.SetWritesEnabled(false);
+        for (Machine* server : GetCluster().GetServers()) server->Restart();
+        for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
+        source->RequireCurrentBackup();
+      }
+      EXPECT_GE(count_layers(), layer_count);
+      source->CheckRandomRestores(3);
+    });
+  }
+};
+
+// WAL-G 1723: incremental restores left zeroed pages.
+TEST_F(IncrementalSnapshotTest, IncrementKeepsThePagesThatItOmits) { CheckRestoresWithLayers(2); }
+
+// WAL-G 177: a chain of two increments failed.
+TEST_F(IncrementalSnapshotTest, ChainOfIncrementalSnapshotsRestoresEveryPage) { CheckRestoresWithLayers(3); }
 
 TEST_F(ArchiverTest, RestoresTheUsersOfTheTargetsTime) {
   RunScript([&] {

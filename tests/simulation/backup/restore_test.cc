@@ -103,8 +103,20 @@ TEST_F(RestoreTest, CreatesNoVolumeUntilAMissingObjectIsBack) {
   });
 }
 
-// pgBackRest 842: a truncated file unpacked without complaint. Litestream 582: a backup that looked healthy was
-// corrupt. CheckRestore aborts on a wrong page.
+// pgBackRest 842: a truncated log file unpacked without complaint.
+TEST_F(RestoreTest, TruncatedLogObjectIsRefused) {
+  CreateBackup([&](ArchivedCluster& source) {
+    const std::string name =
+        expected.spec.archive_directory() + backup::FormatLogName(source.OpenArchive().GetCatalog().log_number());
+    const std::string original = store.objects.at(name);
+    for (size_t size = 0; size < original.size(); size += 1 + original.size() / 16) {
+      store.objects[name] = original.substr(0, size);
+      EXPECT_THAT(GetMessage(source.CheckRestore({}).status()), HasSubstr(name)) << size;
+    }
+  });
+}
+
+// Litestream 582: a backup that looked healthy was corrupt. CheckRestore aborts on a wrong page.
 TEST_F(RestoreTest, VerificationFindsEveryTruncatedAlteredOrSwappedObject) {
   CreateBackup([&](ArchivedCluster& source) {
     EXPECT_THAT(VerifyBackup(), IsEmpty());
