@@ -46,7 +46,7 @@ absl::StatusOr<pb::LogPoint> FindPoint(const Archive& archive, const RestoreTarg
   if (range == ranges.rend()) return MakeRangeError(ranges, target);
 
   const auto run = std::find_if(catalog.log_runs().rbegin(), catalog.log_runs().rend(), [&](const pb::LogRun& each) {
-    return each.last().lsn() <= range->last.lsn() && IsAtOrBefore(each.first(), target);
+    return each.first().lsn() <= range->last.lsn() && IsAtOrBefore(each.first(), target);
   });
   if (run == catalog.log_runs().rend()) return MakeRangeError(ranges, target);
   pb::LogPoint result = run->first();
@@ -56,7 +56,7 @@ absl::StatusOr<pb::LogPoint> FindPoint(const Archive& archive, const RestoreTarg
     if (cursor.GetEntry() == nullptr) break;
     const std::optional<pb::LogPoint> point = DecodePointEntry(*cursor.GetEntry());
     if (!point) return absl::DataLossError("the backup has a malformed point");
-    if (!IsAtOrBefore(*point, target)) break;
+    if (!IsAtOrBefore(*point, target) || point->lsn() > range->last.lsn()) break;
     result = *point;
   }
   if (target.lsn && result.time_us() < catalog.horizon_us()) {

@@ -45,6 +45,10 @@ absl::StatusOr<uint32_t> CountLoggedSegments(CopyStore& store) {
   const auto entry = store.GetCopies().find(kLogSegment);
   if (entry == store.GetCopies().end()) return 0;
   SegmentCopy& copy = *entry->second;
+  // As LogTrimmer does at a start. The chunks after VDL may be detached until then.
+  const Lsn durable_lsn = store.GetEpochs().GetDurableLsn();
+  if (copy.IsUsable() && copy.chain.GetBase() < durable_lsn)
+    copy.chain.AdvanceBase(ChainPoint::FromUncountedLsn(durable_lsn));
   uint32_t segment_count = 0;
   std::string buffer;
   std::vector<RedoRecord> records;
