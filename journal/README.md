@@ -18,6 +18,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The commit path](decisions/commit_path.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)
 - [Delta files and long snapshots](decisions/delta_files.md)
+- [Pinned snapshots](decisions/pinned_snapshots.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)
 - [Freeing a dropped tree](decisions/dropping_a_tree.md)
@@ -48,6 +49,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The redo format](decisions/redo_format.md)
 - [The replica stream: direct or forwarded](decisions/replica_stream.md)
 - [Hot row locks and large commits](decisions/row_locks.md)
+- [Deferred locks across round trips](decisions/deferred_locks.md)
 - [Running etcd: identities and startup](decisions/running_etcd.md)
 - [Safety review of replication](decisions/safety_review.md)
 - [From 12 to 600 storage nodes](decisions/scale.md)
