@@ -152,10 +152,10 @@ class StorageNode::Components {
   RetiredFileCollector retired_files_;
   MembershipFollower memberships_;
   RegistrationMonitor registration_monitor_;
+  RebuildService rebuild_service_{*store_};
   VolumeService volume_service_;
   PeerService peer_service_;
   LeadershipService leadership_service_{*store_};
-  RebuildService rebuild_service_{*store_};
   CopyExchange exchange_{*store_, volume_service_, page_throttle_, background_loop_};
   RpcServer server_;
 };

@@ -9,9 +9,9 @@ hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulati
 
 add_subdirectory(cluster)
 add_subdirectory(backup)
+add_subdirectory(rebuild)
 add_subdirectory(model)
 add_subdirectory(proxy)
-add_subdirectory(rebuild)
 
 # The whole check is too slow for every run, but no change of the source may lose an injection point.
 add_test(NAME Simulation.EveryMutationHasInjectionPoint
