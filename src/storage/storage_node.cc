@@ -67,10 +67,10 @@ class StorageNode::Components {
       RunOnLoop(main_loop, [&] { CollectMetrics(sink); });
     });
 
+    rebuild_service_.AddHandlers(server_);
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     leadership_service_.AddHandlers(server_);
-    rebuild_service_.AddHandlers(server_);
     if (extension) extension(server_, exchange_);
     server_.HandleStreams<pb::OpenAppendStream>([this](const pb::OpenAppendStream& request, Channel& channel) {
       const auto tracked_stream = leadership_service_.TrackAppendStream();

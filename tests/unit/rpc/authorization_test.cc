@@ -4,12 +4,12 @@
 #include <set>
 
 #include "controller/controller.pb.h"
-#include "metadata/rebuild.pb.h"
 #include "protocol/proxy.pb.h"
 #include "protocol/server.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "storage/peer.pb.h"
+#include "storage/service/rebuild_service.h"
 #include "unit/runtime/test_support.h"
 
 namespace hexad {
@@ -24,8 +24,7 @@ class AuthorizationTest : public RuntimeTest {
     AcceptCalls<pb::FenceRequest, pb::EnterEpochRequest, pb::ReadPageRequest, pb::ReadTailRequest,
                 pb::ReadChainPointsRequest, pb::NodeStatusRequest, pb::CompareCopiesRequest, pb::FetchPagesRequest,
                 pb::FetchPageVersionRequest, pb::ServerStatusRequest, pb::ServerRoleRequest, pb::CancelStatementRequest,
-                pb::OpenProxyLink, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest,
-                pb::DiskReportRequest, pb::MirroredRecords>();
+                pb::OpenProxyLink, pb::VerifyRequest, pb::ClusterStatusRequest, pb::ReplaceCopyRequest>();
     server_.HandleStreams<pb::OpenAppendStream>([](const pb::OpenAppendStream&, Channel&) { return absl::OkStatus(); });
     server_.HandleStreams<pb::OpenRelay>([](const pb::OpenRelay& request, Channel& channel) -> absl::Status {
       while (true) {
@@ -33,6 +32,7 @@ class AuthorizationTest : public RuntimeTest {
         HEXAD_RETURN_IF_ERROR(channel.SendMessage(request, kNoDeadline));
       }
     });
+    AcceptCalls<pb::DiskReportRequest, pb::MirroredRecords>();
     destination_.RunFiber([&] { ASSERT_THAT(server_.Listen(destination_.GetNetwork(), port_.GetAddress()), IsOk()); });
   }
 
