@@ -76,7 +76,7 @@ def record_restore(source: Cluster, recorder: Recorder, name: str, target_time: 
                 raise CheckAborted(f"{name} cannot be read")
         recorder.history.reads.append(read)
         recorder.history.restores.append(Restore(name, target_time - time.time() + time.monotonic()))
-        wait_until(lambda: restored.try_command("status", "--wait")[0], 120 * time_scale, f"{name} is healthy")
+        wait_until(lambda: restored.try_command("status", "--wait=9")[0], 120 * time_scale, f"{name} is healthy")
         is_successful, output = restored.try_command("verify")
         if not is_successful:
             recorder.record_violation("backup", "verify_failed", f"{name}: {output}")
