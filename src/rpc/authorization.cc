@@ -30,14 +30,14 @@ constexpr size_t kMaxLoggedNameBytes = 100;
 // here.
 constexpr std::array kPermissions = {
     Permission{"hexad.pb.CompareCopiesRequest", kStorage},
-    Permission{"hexad.pb.FetchDeltaRequest", kStorage},
+    Permission{"hexad.pb.FetchDeltaRequest", kStorage | kArchiver},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
     // A node can read the same log with ReadTailRequest.
     Permission{"hexad.pb.OpenChunkStream", kStorage},
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
-    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
+    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer | kArchiver},
     Permission{"hexad.pb.ReadChainPointsRequest", kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
@@ -49,6 +49,8 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.ServerRoleRequest", kProxy},
     Permission{"hexad.pb.CancelStatementRequest", kProxy},
     Permission{"hexad.pb.OpenProxyLink", kProxy},
+    Permission{"hexad.pb.MirroredRecords", kServer},
+    Permission{"hexad.pb.DiskReportRequest", kOperator},
     Permission{"hexad.pb.VerifyRequest", kOperator},
     Permission{"hexad.pb.EvictUserRequest", kOperator},
     Permission{"hexad.pb.ClusterStatusRequest", kOperator},

@@ -63,6 +63,7 @@ hexad_add_library(storage
     service/copy_exchange.cc
     service/page_service.cc
     service/peer_service.cc
+    service/rebuild_service.cc
     service/volume_service.cc
     wal/wal.cc
     wal/wal_format.cc

@@ -16,6 +16,7 @@
 #include "storage/disk_io.h"
 #include "storage/etcd_check.h"
 #include "storage/retired_files.h"
+#include "storage/service/rebuild_service.h"
 
 namespace hexad::storage {
 namespace {
@@ -65,6 +66,7 @@ class Startup {
   metadata::NodeView ReadView(metadata::Revision min_revision) {
     return RetryUntilSuccess([&](TimePoint deadline) -> absl::StatusOr<metadata::NodeView> {
       absl::StatusOr<metadata::NodeView> view = cluster_store_.ReadNodeView(options_.name, deadline);
+      if (view.ok() && !view->volume && registration_.volume) environment_.RestartProcess("etcd has lost the volume");
       if (view.ok() && view->revision < min_revision) return absl::UnavailableError("etcd returned a stale revision");
       return view;
     });
@@ -250,8 +252,14 @@ class Startup {
 
   absl::StatusOr<RegisteredStore> RegisterDirectory() {
     const metadata::NodeView first_view = ReadView(0);
+    if (!first_view.volume && manifest_.ok() && manifest_->volume_id() != 0 && manifest_->node() == options_.name) {
+      return WaitForRebuild(environment_, cluster_store_, options_, *manifest_);
+    }
     HEXAD_RETURN_IF_ERROR(CheckOwnership(first_view));
     absl::StatusOr<std::unique_ptr<CopyStore>> store = RecoverStore(first_view);
+    // The old writer has brought a disk that never belonged to the volume into its epoch.
+    if (is_etcd_behind_ && !first_view.volume)
+      return WaitForRebuild(environment_, cluster_store_, options_, *manifest_);
     if (!absl::IsDataLoss(store.status())) HEXAD_RETURN_IF_ERROR(store.status());
 
     pb::NodeRecord node;

@@ -17,6 +17,7 @@
 #include "storage/service/leadership_service.h"
 #include "storage/service/page_service.h"
 #include "storage/service/peer_service.h"
+#include "storage/service/rebuild_service.h"
 #include "storage/service/volume_service.h"
 #include "storage/startup.h"
 
@@ -80,6 +81,7 @@ class StorageNode::Components {
       RunOnLoop(main_loop, [&] { CollectMetrics(sink); });
     });
 
+    rebuild_service_.AddHandlers(server_);
     volume_service_.AddHandlers(server_);
     peer_service_.AddHandlers(server_);
     page_service_.AddHandlers(server_);
@@ -169,6 +171,7 @@ class StorageNode::Components {
   RetiredFileCollector retired_files_;
   MembershipFollower memberships_;
   RegistrationMonitor registration_monitor_;
+  RebuildService rebuild_service_{*store_};
   VolumeService volume_service_;
   PeerService peer_service_;
   PageService page_service_{*store_, page_throttle_, transfer_loops_};
@@ -184,6 +187,7 @@ StorageNode::~StorageNode() = default;
 
 absl::Status StorageNode::Start() {
   HEXAD_RETURN_IF_ERROR(ValidateOptions(options_));
+  cluster_store_.RestartAfterRebuild(environment_);
   if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {
     options_.max_page_file_bytes = ComputeMaxPageFileBytes(options_, space->capacity_bytes);
   }

@@ -9,6 +9,7 @@ hexad_add_test(simulator_test SOURCES simulator_test.cc LIBRARIES hexad_simulati
 
 add_subdirectory(cluster)
 add_subdirectory(backup)
+add_subdirectory(rebuild)
 add_subdirectory(model)
 add_subdirectory(proxy)
 add_subdirectory(mutations)

@@ -10,6 +10,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "storage/peer.pb.h"
+#include "storage/service/rebuild_service.h"
 #include "unit/runtime/test_support.h"
 
 namespace hexad {
@@ -33,6 +34,7 @@ class AuthorizationTest : public RuntimeTest {
         HEXAD_RETURN_IF_ERROR(channel.SendMessage(request, kNoDeadline));
       }
     });
+    AcceptCalls<pb::DiskReportRequest, pb::MirroredRecords>();
     destination_.RunFiber([&] { ASSERT_THAT(server_.Listen(destination_.GetNetwork(), port_.GetAddress()), IsOk()); });
   }
 
@@ -98,6 +100,8 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::VerifyRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ClusterStatusRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ReplaceCopyRequest()), Kinds{kOperator});
+  EXPECT_EQ(list_permitted_kinds(pb::DiskReportRequest()), Kinds{kOperator});
+  EXPECT_EQ(list_permitted_kinds(pb::MirroredRecords()), Kinds{kServer});
   pb::NodeStatusRequest status_request;
   EXPECT_EQ(list_permitted_kinds(status_request), (Kinds{kStorage, kController, kServer, kOperator}));
   status_request.set_snapshot("memberships");
