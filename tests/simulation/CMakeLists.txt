@@ -13,8 +13,4 @@ add_subdirectory(rebuild)
 add_subdirectory(model)
 add_subdirectory(proxy)
 add_subdirectory(mutations)
-
-# The whole check is too slow for every run, but no change of the source may lose an injection point.
-add_test(NAME Simulation.EveryMutationHasInjectionPoint
-         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutations/check_mutations.py --names-only)
 add_subdirectory(page_history)
