@@ -25,11 +25,25 @@ The writer still decodes and builds every distribution batch, for the readable L
 A pause of 20 ms fed all three spares for 10 s. A full link causes such pauses, and nine copies kept it full. A spare now also needs a voter of its site
 that lags the other by 20 ms, and stops 1 s after that one has caught up. Only a pause of 100 ms feeds all: both voters of two sites may have stalled.
 
+## Measurements
+
+| Bytes that the writer sends to storage for each row change | 9943ee9 | The writer distributes | Log nodes distribute |
+|---|---|---|---|
+| 12 nodes on one machine, 25,000 row changes/s, one verified run each | 462 | 826 | 406 |
+| [600 nodes on separate machines](log_segment_on_separate_machines.md), at capacity | | About 1,000, with the spares fed and a replica | 405 |
+
+On separate machines, capacity rose from 32% of the floor to 52%, together with [the frame schedule](frame_schedule.md), and the writer's cores became the limit.
+With 600 nodes on one machine it fell, from 620,000 to 647,000 row changes/s to 371,000 to 508,000, in a run from which the host also took more CPU time: six log nodes
+each build every chunk, which took 2.1 cores there, and loopback was never the limit. So it is the default, except in a large local cluster.
+
 ## Not built
+
+A writer that only notes the segments of a batch, and builds its chunks for a takeover. Building them takes 4% of its machine.
 
 One log frame for each site, which its receiver forwards. The writer would send 4 copies instead of 7, a replica's included: 190 MB/s instead of 330 at
 750,000 row changes/s (calculated). But each commit would take one more hop and need two whole sites, instead of any four of six nodes.
 
 ## Checks
 
-`LogDistributionTest` counts the writer's bytes through each kind of failure, and requires that no copy gets a hole. Four in five random seeds with log nodes use distributors.
+`LogDistributionTest` counts the writer's bytes through each kind of failure, and requires that no copy gets a hole. Four in five random seeds with log nodes use distributors,
+and 1,100 seeds passed. They detect a log node that sends a batch before its release.
