@@ -15,6 +15,9 @@ namespace {
 constexpr std::array<std::string_view, 3> kSites = {"a", "b", "c"};
 // For storage nodes and proxies that are added later.
 constexpr size_t kSparePortCount = 20;
+// Distribution by log nodes saves the writer's link, which loopback does not need. With this many nodes on one machine,
+// it takes cores that the others lack (journal/decisions/frame_schedule.md).
+constexpr size_t kMinNodeCountWithoutDistributors = 100;
 
 std::string FormatMebibytes(uint64_t byte_count) { return fmt::format("{}MiB", byte_count / kMebibyte); }
 
@@ -44,6 +47,7 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
     server.insert("max_spin_duration", "0us");
     storage.insert("max_spin_duration", "0us");
   }
+  if (node_count >= kMinNodeCountWithoutDistributors) server.insert("use_distributors", false);
   return toml::table{{"server", server},
                      {"storage", storage},
                      {"proxy", CreateProxyDefaults(machine)},
