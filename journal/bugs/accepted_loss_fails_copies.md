@@ -28,3 +28,4 @@ and commits then never resumed. The attempt is now repeated if the second fence 
 **Tests.** `AcceptedLossResetsTheLogCopies` and `CommitsResumeIfADiskReturnsBeforeAnAcceptedCut` in `repeated_restore_test.cc`.
 Their scenarios failed on 4 of 4 and 5 of 6 seeds before. `FailsOnlyTheCopiesOnThatDisk` holds the publication back for 30 s, with and without a
 restart of every node.
+`LateLogNodeTest` fails on 4 of 4 seeds without a check of the log's start, and on the two that restart the peers if the VDL is only ignored.

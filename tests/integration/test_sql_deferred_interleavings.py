@@ -1,12 +1,12 @@
 """With hexad.defer_locks, a transaction that other sessions' writes and DDL overtake equals its later replay."""
 
 import collections
-import os
 import random
 
 from sql_client import SqlClient, create_reference_database
 from sql_generator import MARK, Statement
 
+SEED_COUNT = 20
 SCHEMA = """
     DROP TABLE IF EXISTS entries, accounts;
     CREATE TABLE accounts (id int PRIMARY KEY, balance smallint NOT NULL CHECK (balance >= 0), note text, code int);
@@ -116,7 +116,7 @@ def test_overtaken_transactions_equal_their_replay(cluster, postgres):
           SqlClient(create_reference_database(postgres.dsn)) as reference):
         deferring.execute_checked("SET hexad.defer_locks = on")
         reference.execute_checked("SET synchronous_commit = off")
-        for seed in range(int(os.environ.get("HEXAD_INTERLEAVING_SEEDS", 15))):
+        for seed in range(SEED_COUNT):
             concurrent.execute_checked("RESET lock_timeout")
             for client in concurrent, reference:
                 client.execute_checked(SCHEMA)
@@ -127,5 +127,4 @@ def test_overtaken_transactions_equal_their_replay(cluster, postgres):
         concurrent.execute_checked("RESET lock_timeout")
         for client in concurrent, reference:
             client.execute_checked("DROP TABLE entries, accounts")
-    print(outcomes)
-    assert outcomes["COMMIT", None] > 0 and outcomes["COMMIT", "40001"] > 0
+    assert outcomes["COMMIT", None] > 0 and outcomes["concurrent", None] > 0, outcomes

@@ -24,12 +24,10 @@ class HoldingWriter : public PageEngine {
   std::optional<Lsn> snapshot;
 };
 
-ClusterConfiguration DrawLossConfiguration(Random& random) {
-  ClusterConfiguration configuration = DrawConfiguration(random);
+ClusterConfiguration AdaptConfiguration(ClusterConfiguration configuration) {
   configuration.server_count = 0;
   configuration.has_shadow_log = false;
   configuration.node_counts.fill(2);
-  configuration.log_nodes_per_site = random.DrawChoice({0, 3});
   configuration.controller.initial_segment_count = PageHistory::kSegmentCount;
   configuration.volume.max_cut_count = 1024;
   return configuration;
@@ -37,11 +35,13 @@ ClusterConfiguration DrawLossConfiguration(Random& random) {
 
 class LossScenario : public Scenario {
  public:
-  LossScenario(uint64_t seed, Random& random) : Scenario(seed, DrawLossConfiguration(random)), random_(random) {}
-
-  void Run() {
+  LossScenario(uint64_t seed, const ClusterConfiguration& configuration, Random& random)
+      : Scenario(seed, AdaptConfiguration(configuration)), random_(random) {
     writer_.emplace(*this, "writer", "a");
     GetWorkload().AllowLostSuffix();
+  }
+
+  void RunRandomRestores() {
     for (int round = 0; round < 3 && !testing::Test::HasFailure(); ++round) {
       ASSERT_TRUE(WaitForPromotion());
       GetOperator().RequireRedundancy();
@@ -54,7 +54,63 @@ class LossScenario : public Scenario {
     }
   }
 
+  void ReturnLogNodeBetweenFences(bool restarts_peers) {
+    ASSERT_TRUE(WaitForPromotion());
+    GetOperator().RequireRedundancy();
+    CutPower(GetControllers());
+    for (int count = 0; count < 3; ++count) ASSERT_EQ(history_.CommitTransaction(*writer_, 6, 20), absl::OkStatus());
+    ClusterSnapshot snapshot = TakeSnapshot();
+    CommitTransaction();
+    Sleep(1s);
+    snapshot.erase("log-a0");
+    CutPower(GetNodes());
+    for (const auto& [name, disk_snapshot] : snapshot) {
+      GetMachine(name).GetDisk().RestoreSnapshot(disk_snapshot);
+      GetMachine(name).Restart();
+    }
+    RestartWriter();
+    Sleep(5s);
+    ASSERT_TRUE(WaitForProbe("recovery.retry") && WaitForProbe("recovery.incomplete_log"));
+    Lsn required_lsn = Lsn::GetMax();
+    ASSERT_TRUE(AcceptReportedLoss(required_lsn));
+    // The attempt has its read quorum, and waits for the missing node. That one only reaches its peers.
+    const Machines late_nodes = GetMachines({"log-a0"});
+    SetLinksBlocked({&writer_->GetMachine()}, late_nodes, true);
+    Sleep(50ms);
+    StartStoppedMachines(late_nodes);
+    Sleep(500ms);
+    if (restarts_peers) {
+      // Each saves the VDL that it has heard, and trims its log to it at the next start.
+      for (Machine* node : GetLogNodes()) ShutDownNode(*node);
+      StartStoppedMachines(GetLogNodes());
+    }
+    ASSERT_TRUE(WaitUntil([&] { return !AcceptReportedLoss(required_lsn) && writer_->IsPromoted(); }, 30s));
+    SetLinksBlocked({&writer_->GetMachine()}, late_nodes, false);
+    ASSERT_NO_FATAL_FAILURE(ExpectPrefix(required_lsn));
+    CommitAcrossRestart();
+  }
+
  private:
+  ClusterSnapshot TakeSnapshot() {
+    ClusterSnapshot snapshot;
+    for (Machine* node : GetNodes()) snapshot[node->name] = node->GetDisk().TakeSnapshot();
+    return snapshot;
+  }
+
+  // Returns false if the writer reports none. Otherwise lowers `required_lsn` to the end of the intact prefix.
+  bool AcceptReportedLoss(Lsn& required_lsn) {
+    const absl::StatusOr<pb::ServerStatus> status = GetOperator().FetchServerStatus(writer_->GetMachine());
+    if (!status.ok() || !status->data_loss().has_intact_lsn()) return false;
+    required_lsn = std::min(required_lsn, Lsn::FromValue(status->data_loss().intact_lsn()));
+    GetOperator().AcceptDataLoss(status->data_loss());
+    return true;
+  }
+
+  bool WaitForProbe(const char* name) {
+    const uint64_t count = GetSimulator().GetProbeCount(name);
+    return WaitUntil([&] { return GetSimulator().GetProbeCount(name) > count; }, 30s, 100us);
+  }
+
   bool WaitForPromotion() {
     return WaitUntil([&] { return writer_->IsPromoted(); }, 30s);
   }
@@ -63,7 +119,7 @@ class LossScenario : public Scenario {
     writer_->snapshot.reset();
     writer_->GetMachine().Restart();
     // Until the new process has run, IsPromoted describes the previous one.
-    Sleep(10ms);
+    RunOnLoop(writer_->GetMachine().GetMainLoop(), [] {});
   }
 
   void CommitTransaction() {
@@ -71,7 +127,8 @@ class LossScenario : public Scenario {
     absl::Status status;
     const auto try_commit = [&] {
       if (!writer_->IsPromoted()) return false;
-      status = history_.CommitTransaction(*writer_, random_.DrawChoice({2, 2, 5, 5, 40}), random_.DrawChoice({20, 1500}));
+      status =
+          history_.CommitTransaction(*writer_, random_.DrawChoice({2, 2, 5, 5, 40}), random_.DrawChoice({20, 1500}));
       return history_.GetStates().size() > state_count;
     };
     ASSERT_TRUE(WaitUntil(try_commit, 30s)) << status;
@@ -81,21 +138,20 @@ class LossScenario : public Scenario {
   // Returns snapshots in order, each of one moment, mostly during a commit.
   std::vector<ClusterSnapshot> ExtendHistory() {
     std::vector<ClusterSnapshot> snapshots;
-    const auto take_snapshot = [&] {
-      ClusterSnapshot& snapshot = snapshots.emplace_back();
-      for (Machine* node : GetNodes()) snapshot[node->name] = node->GetDisk().TakeSnapshot();
-    };
     for (int step = 0; step < 30 && !testing::Test::HasFailure(); ++step) {
       if (step % 5 == 2) {
         Spawn([&] {
           Sleep(random_.DrawDuration({}, random_.DrawChoice<Duration>({3ms, 60ms})));
-          take_snapshot();
+          snapshots.push_back(TakeSnapshot());
         });
       }
       CommitTransaction();
       Sleep(random_.DrawChoice<Duration>({0ms, 0ms, 5ms, 300ms}));
       if (random_.DrawBoolean(0.1)) writer_->snapshot = writer_->PageEngine::GetOldestSnapshot();
-      if (random_.DrawBoolean(0.05)) RestartWriter();
+      if (!random_.DrawBoolean(0.05)) continue;
+      // Only the loss of a commit that a lease has shown needs consent.
+      Sleep(400ms);
+      RestartWriter();
     }
     Sleep(random_.DrawChoice<Duration>({400ms, 3s}));
     return snapshots;
@@ -128,10 +184,7 @@ class LossScenario : public Scenario {
   void OpenVolume() {
     Lsn required_lsn = Lsn::GetMax();
     const auto is_open = [&] {
-      const absl::StatusOr<pb::ServerStatus> status = GetOperator().FetchServerStatus(writer_->GetMachine());
-      if (status.ok() && status->data_loss().has_intact_lsn()) {
-        required_lsn = std::min(required_lsn, Lsn::FromValue(status->data_loss().intact_lsn()));
-        GetOperator().AcceptDataLoss(status->data_loss());
+      if (AcceptReportedLoss(required_lsn)) {
         if (random_.DrawBoolean(0.05)) RestartWriter();
         if (random_.DrawBoolean(0.1)) StartStoppedMachines(GetNodes());
       }
@@ -186,8 +239,26 @@ INSTANTIATE_TEST_SUITE_P(Seeds, AcceptedLossTest, testing::ValuesIn(ListSeeds("H
 
 TEST_P(AcceptedLossTest, OpensAPrefixAndKeepsLaterCommits) {
   Random random(GetParam());
-  LossScenario scenario(GetParam(), random);
-  scenario.GetSimulator().RunFiber([&](Environment&) { scenario.Run(); });
+  ClusterConfiguration configuration = DrawConfiguration(random);
+  configuration.log_nodes_per_site = random.DrawChoice({0, 3});
+  LossScenario scenario(GetParam(), configuration, random);
+  scenario.GetSimulator().RunFiber([&](Environment&) { scenario.RunRandomRestores(); });
+}
+
+// The log node's VDL is above the accepted cut, whose last commits only the log segment has.
+TEST(LateLogNodeTest, ReturnBeforeTheStorageLimitLosesNoKeptCommit) {
+  ClusterConfiguration configuration = CreateSmallConfiguration();
+  configuration.log_nodes_per_site = 3;
+  configuration.volume.mark_interval = 200ms;
+  configuration.volume.silence_timeout = 2s;
+  configuration.storage.gossip_period = 50ms;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Random random(seed);
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    LossScenario scenario(seed, configuration, random);
+    scenario.GetSimulator().RunFiber(
+        [&](Environment&) { scenario.ReturnLogNodeBetweenFences(/*restarts_peers=*/seed > 2); });
+  }
 }
 
 }  // namespace

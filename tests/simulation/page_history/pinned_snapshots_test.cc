@@ -44,7 +44,8 @@ ClusterConfiguration DrawSnapshotConfiguration(Random& random) {
 
 class SnapshotScenario : public Scenario {
  public:
-  SnapshotScenario(uint64_t seed, Random& random) : Scenario(seed, DrawSnapshotConfiguration(random)), random_(random) {}
+  SnapshotScenario(uint64_t seed, Random& random)
+      : Scenario(seed, DrawSnapshotConfiguration(random)), random_(random) {}
 
   void Run() {
     // The first one holds no snapshot, so that it can be killed.
@@ -59,9 +60,7 @@ class SnapshotScenario : public Scenario {
       if (random_.DrawBoolean(0.4)) InjectFault();
       ReadSnapshots();
     }
-    EXPECT_GT(exact_read_count_, 0);
-    fmt::print("exact={} expired={} pinned_reads={}\n", exact_read_count_, expired_read_count_,
-               GetSimulator().GetProbeCount("storage.pinned_page_read"));
+    EXPECT_LT(expired_read_count_, exact_read_count_);
   }
 
  private:

@@ -7,10 +7,10 @@
 
 namespace hexad::simulation {
 
-RebuildOperator::RebuildOperator(SimulatedCluster& cluster)
+RebuildOperator::RebuildOperator(SimulatedCluster& cluster, const std::string& name_prefix)
     : cluster_(cluster),
-      command_machine_(cluster.GetSimulator().AddMachine("rebuild", "a")),
-      mirror_machine_(cluster.GetSimulator().AddMachine("mirror", "a")) {
+      command_machine_(cluster.GetSimulator().AddMachine(name_prefix + "rebuild", "a")),
+      mirror_machine_(cluster.GetSimulator().AddMachine(name_prefix + "mirror", "a")) {
   mirror_machine_.Start([this](Environment& environment) {
     metadata::MirrorRecordsForever(environment.GetNetwork(),
                                    cluster_.GetSimulator().GetKeyValueStore().GetClient(mirror_machine_), 250ms);

@@ -12,7 +12,7 @@ namespace hexad::simulation {
 class RebuildOperator {
  public:
   // Also starts a mirror of the records, as each server has.
-  explicit RebuildOperator(SimulatedCluster& cluster);
+  explicit RebuildOperator(SimulatedCluster& cluster, const std::string& name_prefix = "");
 
   void StopMirror() { mirror_machine_.Kill(); }
   // No process reaches etcd from the first call until the second, which replaces it with an empty one.
