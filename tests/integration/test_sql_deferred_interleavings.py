@@ -107,7 +107,7 @@ def run_interleaving(generator, deferring, concurrent, reference, outcomes):
         assert [(text, execute_statement(reference, text).command_tag) for text, _ in tags] == tags, history
         reference.execute_checked("COMMIT")
     for query in QUERIES:
-        assert concurrent.execute_checked(query) == reference.execute_checked(query), history
+        assert deferring.execute_checked(query) == reference.execute_checked(query), history
 
 
 def test_overtaken_transactions_equal_their_replay(cluster, postgres):

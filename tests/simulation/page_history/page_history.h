@@ -41,10 +41,12 @@ class PageHistory {
     absl::Status status;
     writer.UseVolume([&](volume::Volume& volume) {
       const TimePoint deadline = GetTime() + 5s;
-      if (!(status = volume.AdmitWrite(deadline)).ok()) return;
+      status = volume.AdmitWrite(deadline);
+      if (!status.ok()) return;
       states_.push_back(state);
       const Lsn lsn = volume.Append(transaction) + (record_count - 1);
-      if ((status = volume.WaitUntilDurable(lsn, deadline)).ok()) states_.back().lsn = lsn;
+      status = volume.WaitUntilDurable(lsn, deadline);
+      if (status.ok()) states_.back().lsn = lsn;
     });
     return status;
   }
