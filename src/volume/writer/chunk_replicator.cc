@@ -76,6 +76,7 @@ void ChunkReplicator::ResendIfStuck() {
   RecordProbe("volume.resend");
   last_resend_time_ = now;
   std::vector<Lsn> resend_limits;
+  resend_limits.reserve(streams_.size());
   for (const auto& stream : streams_) {
     resend_limits.push_back(stream == nullptr ? Lsn() : stream->GetSubscriptionReport().GetResendLimit());
   }
