@@ -9,6 +9,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Append relays](decisions/append_relays.md)
 - [What a certificate permits](decisions/authorization.md)
 - [Backup and restore](decisions/backup.md)
+- [Rebuilding etcd from the storage nodes](decisions/metadata_rebuild.md)
 - [Bulk loads and index builds](decisions/bulk_load.md)
 - [Data ten times the cache](decisions/cache_misses.md)
 - [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)
@@ -29,6 +30,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Holding client output until it is durable](decisions/held_output.md)
 - [Index builds of any size, beside writers](decisions/index_builds.md)
 - [What a storage node does regardless of the load](decisions/idle_costs.md)
+- [What limits 600 nodes on one machine](decisions/frame_schedule.md)
 - [I/O model](decisions/io_model.md)
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
@@ -36,9 +38,11 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
 - [The log segment's deliberate bugs](decisions/log_segment_mutations.md)
 - [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
+- [Distribution by log nodes](decisions/log_distribution.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)
+- [Repair in seconds](decisions/fast_repair.md)
 - [A planner that stores its operations](decisions/replacement_planner.md)
 - [A storage node's reads](decisions/node_reads.md)
 - [Old disks](decisions/old_disks.md)
@@ -197,6 +201,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
+- [An urgent repair replayed 423 MiB of redo for 16 MiB of pages](bugs/urgent_repair_replays_held_redo.md)
 - [A past delivery fault delayed repairs for minutes](bugs/delivery_backoff_delays_repair.md)
 - [A delivery fault of the only spare node blocked an urgent repair](bugs/delivery_fault_blocks_urgent_repair.md)
 - [A drain kept writes refused, and the status did not name it](bugs/drain_blocks_urgent_repair.md)
@@ -339,6 +344,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 ### Writer, replicas and the volume library
 
 - [A recovery began to use a log segment that had no read quorum](bugs/log_segment_used_without_read_quorum.md)
+- [An etcd election restarted the writer's timeout](bugs/etcd_election_restarts_writer_timeout.md)
 - [With log nodes, a failover under load made every copy gossip](bugs/failover_causes_gossip_storm.md)
 - [Stalled nodes refused or paused writes during a site outage, despite the log segment](bugs/stall_refuses_writes_as_site_fails_or_returns.md)
 - [A segment that no controller announced blocked failover](bugs/unannounced_segment_blocks_failover.md)

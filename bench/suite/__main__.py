@@ -19,6 +19,7 @@ from harness import BINARY, REPOSITORY
 
 from . import (application_scenarios, fault_scenarios, hot_row_scenarios, peer_scenarios, proxy_scenarios,
                scale_scenarios, sql_scenarios, table_scenarios, throughput_scenarios)
+from .backup_scenarios import measure_backup, measure_restore
 from .context import BenchmarkError, Context
 from .outage_scenarios import measure_outages
 from .results import Result, format_table, plot_latency, write_json
@@ -37,6 +38,8 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "repair": fault_scenarios.measure_repair,
     "segment": measure_segment_repair,
     "full-segment": measure_full_segment_repair,
+    "backup": measure_backup,
+    "restore": measure_restore,
     "hot": throughput_scenarios.measure_hot_account,
     "redo": throughput_scenarios.measure_redo,
     "cache": peer_scenarios.measure_small_cache,

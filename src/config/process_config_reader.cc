@@ -109,6 +109,9 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   table.ReadSize("retained_wal_size", options.retained_wal_bytes, 0);
   table.ReadSize("disk_reserve", options.disk_reserve_bytes, 64 * kMebibyte);
   table.ReadSize("repair_rate_under_load", options.loaded_transfer_bytes_per_second, kMebibyte);
+  table.ReadSize("min_repair_rate", options.min_transfer_bytes_per_second, kMebibyte);
+  // One loop moves about 0.7 GB/s, so six fill a link of 25 Gbit/s. A log node transfers no pages.
+  options.transfer_loop_count = options.is_log_node ? 1 : std::clamp<size_t>(machine.core_count / 2, 1, 6);
   table.ReadDuration("scrub_period", options.scrub_period);
   options.page_cache_bytes = std::min({options.redo_memory_bytes, machine.memory_bytes / 4, 8 * kGibibyte});
   table.ReadSize("page_cache_size", options.page_cache_bytes, 0);
@@ -177,6 +180,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   volume.read_thread_count = std::max<size_t>(1, machine.core_count / 4);
   table.ReadInteger("read_thread_count", volume.read_thread_count, 1, kMaxThreadCount);
   table.ReadInteger("min_relayed_node_count", volume.min_relayed_node_count, 0, 1'000'000);
+  table.ReadBoolean("use_distributors", volume.uses_distributors);
   table.ReadDuration("message_interval", volume.message_interval, Duration::zero());
   table.ReadDuration("max_message_interval", volume.max_message_interval, Duration::zero());
   table.ReadDuration("max_snapshot_age", volume.max_snapshot_age, 1s);

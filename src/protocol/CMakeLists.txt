@@ -2,6 +2,7 @@ hexad_add_library(protocol
   SOURCES
     append_frame.cc
     checksum.cc
+    chunk_stream.cc
     chunk.cc
     compact_cell.cc
     cuts.cc
@@ -13,5 +14,5 @@ hexad_add_library(protocol
     read_batch.cc
     redo_operations.cc
     slotted_page.cc
-  PROTOS cluster.proto proxy.proto server.proto storage.proto
+  PROTOS cluster.proto distribution.proto proxy.proto server.proto storage.proto
   LIBRARIES hexad_runtime PkgConfig::ISAL PkgConfig::LZ4 protobuf::libprotobuf)

@@ -30,12 +30,14 @@ constexpr size_t kMaxLoggedNameBytes = 100;
 // here.
 constexpr std::array kPermissions = {
     Permission{"hexad.pb.CompareCopiesRequest", kStorage},
-    Permission{"hexad.pb.FetchDeltaRequest", kStorage},
+    Permission{"hexad.pb.FetchDeltaRequest", kStorage | kArchiver},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
+    // A node can read the same log with ReadTailRequest.
+    Permission{"hexad.pb.OpenChunkStream", kStorage},
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
-    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer},
+    Permission{"hexad.pb.ReadTailRequest", kStorage | kServer | kArchiver},
     Permission{"hexad.pb.ReadChainPointsRequest", kServer},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
@@ -47,6 +49,8 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.ServerRoleRequest", kProxy},
     Permission{"hexad.pb.CancelStatementRequest", kProxy},
     Permission{"hexad.pb.OpenProxyLink", kProxy},
+    Permission{"hexad.pb.MirroredRecords", kServer},
+    Permission{"hexad.pb.DiskReportRequest", kOperator},
     Permission{"hexad.pb.VerifyRequest", kOperator},
     Permission{"hexad.pb.EvictUserRequest", kOperator},
     Permission{"hexad.pb.ClusterStatusRequest", kOperator},
@@ -100,6 +104,15 @@ absl::Status RequestAuthorizer::VerifyDelegation(std::string_view body) {
                          authenticator_->VerifyStatement(statement, request.delegation()));
   HEXAD_ASSIGN_OR_RETURN(const HolderKind signer_kind, authenticator_->IdentifyKind(signer));
   return signer_kind == HolderKind::kServer ? absl::OkStatus() : absl::PermissionDeniedError("the signer is no server");
+}
+
+absl::Status CheckPeerIsNode(Network& network, const Channel& channel, std::string_view name) {
+  const Authenticator* authenticator = network.GetAuthenticator();
+  if (authenticator == nullptr) return absl::OkStatus();
+  const std::optional<CertificateHolder> holder = channel.GetPeerHolder();
+  if (holder && holder->name == name && authenticator->HasKind(*holder, HolderKind::kStorage)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kPermissionDenied, "the peer at {} lacks the certificate of storage node {}",
+                   channel.GetPeerAddress(), name);
 }
 
 pb::OpenAppendStream DelegateAppendStream(Network& network, pb::OpenAppendStream request, std::string_view relay_name,

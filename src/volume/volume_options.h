@@ -103,14 +103,20 @@ struct VolumeOptions {
 
   // The options below apply only with the log segment. The data segments get its records this often.
   Duration mark_interval = 50ms;
+  // A data node gets one frame in this times the number of nodes, and at least one in `heartbeat_period`.
+  Duration data_frame_spacing = 300us;
   // `max_undurable_bytes` then counts the redo that is not on two copies. Writes also wait while this much redo lacks a
   // quorum of its data segment, or any has lacked one for this long.
   size_t max_undistributed_bytes = size_t{1} << 30;
   Duration max_undistributed_age = 30s;
-  // Each site's third voter gets the log once no pending batch has completed for `spare_delay`, and until
-  // `spare_duration` after the last such pause.
+  // A site's third voter gets the log once no pending batch has completed for `spare_delay` while one of the other two
+  // lags by as much, and until `spare_duration` after that one has caught up.
   Duration spare_delay = 20ms;
-  Duration spare_duration = 10s;
+  Duration spare_duration = 1s;
+  // Log nodes send the data nodes their chunks, which halves what the writer sends. It takes over for a node that lacks
+  // them for `max_distribution_lag`. See journal/decisions/log_distribution.md.
+  bool uses_distributors = true;
+  Duration max_distribution_lag = 200ms;
 };
 
 }  // namespace hexad::volume

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace hexad::storage {
+namespace {
+
+constexpr size_t kSearchGrowthFactor = 8;
+
+}  // namespace
 
 std::optional<Lsn> ChunkChain::GetHoleEnd() const {
   return detached_.empty() ? std::nullopt : std::optional(detached_.begin()->first);
@@ -92,8 +97,15 @@ void ChunkChain::RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> sh
 }
 
 size_t ChunkChain::CountChunksUpTo(Lsn lsn) const {
+  if (lsn <= start_.lsn) return 0;
   if (lsn >= GetTail()) return links_.size();
-  return std::ranges::upper_bound(links_, lsn, {}, [](const Link& link) { return link.chunk.end; }) - links_.begin();
+  // The read points are near the tail, and each step of a search among all links would be a cache miss.
+  size_t distance = 1;
+  while (distance < links_.size() && links_[links_.size() - 1 - distance].chunk.end > lsn)
+    distance *= kSearchGrowthFactor;
+  const auto first = links_.end() - static_cast<ptrdiff_t>(std::min(distance, links_.size()));
+  return std::ranges::upper_bound(first, links_.end(), lsn, {}, [](const Link& link) { return link.chunk.end; }) -
+         links_.begin();
 }
 
 uint64_t ChunkChain::GetRedoBytes(Lsn after, Lsn last) const {
@@ -111,6 +123,18 @@ Lsn ChunkChain::FindPrefixEnd(uint64_t min_redo_bytes) const {
            GetWalFile(link.oldest_position) == GetWalFile(first->oldest_position);
   });
   return GetEndOfFirst(end - links_.begin());
+}
+
+Lsn ChunkChain::FindRunEnd(Lsn begin, Lsn limit, uint64_t redo_bytes) const {
+  Lsn end = limit;
+  uint64_t total_bytes = 0;
+  VisitChunks(begin, [&](const ChunkLocation& chunk) {
+    total_bytes += chunk.redo_bytes;
+    if (total_bytes < redo_bytes && chunk.end < limit) return true;
+    end = std::min(chunk.end, limit);
+    return false;
+  });
+  return end;
 }
 
 void ChunkChain::VisitChunks(Lsn after, absl::FunctionRef<bool(const ChunkLocation&)> visit) const {

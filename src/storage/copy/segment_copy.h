@@ -150,6 +150,8 @@ struct SegmentCopy {
   GossipSchedule gossip;
   // See NodeStatusRequest.urgent_segments.
   TimePoint urgency_deadline = TimePoint::min();
+  // Until then, commits wait for this copy, which would fill much sooner if a snapshot did not hold its peers' redo.
+  TimePoint pin_request_deadline = TimePoint::min();
   // See CopyStatus.
   uint64_t fetch_progress_count = 0;
   // Set during a page transfer.

@@ -222,6 +222,9 @@ class RecoveryAttempt {
 
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
     HEXAD_RETURN_IF_ERROR(LimitStorage(kept->cut));
+    if (kept->log_end_lsn && context_.log_tail.GetStartLsn() > kept->durable_lsn) {
+      return absl::UnavailableError("a log node with a higher VDL has returned, and its peers trim the kept log");
+    }
     RecordProbe("recovery.accepted_data_loss");
     spdlog::error("discarding the commits after LSN {}, with an operator's consent: {}", kept->cut, GetMessage(cause));
     RecoveredLog log = OpenLog(*std::move(kept));

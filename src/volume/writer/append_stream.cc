@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/chunk.h"
+#include "protocol/chunk_stream.h"
 #include "rpc/authorization.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
@@ -58,7 +59,17 @@ void AppendStream::QueueChunk(std::string_view chunk) {
     DiscardQueue();
     return;
   }
+  const bool was_empty = queue_.empty();
   queue_.append(chunk);
+  if (queue_.size() >= GetMaxWaitingBytes(options_)) {
+    queue_send_time_ = TimePoint::min();
+  } else if (was_empty) {
+    const TimePoint now = GetTime();
+    queue_send_time_ = schedule_.GetNextTime(now);
+    if (queue_send_time_ > now) RecordProbe("volume.scheduled_frame");
+  } else {
+    return;
+  }
   if (std::exchange(is_sender_idle_, false)) sender_wakeup_.NotifyOne();
 }
 
@@ -71,6 +82,25 @@ void AppendStream::Resend() {
   sender_wakeup_.NotifyOne();
 }
 
+void AppendStream::SendControl(const pb::DistributionControl& control) {
+  unsent_control_ = control;
+  sender_wakeup_.NotifyOne();
+  const std::scoped_lock lock(report_mutex_);
+  report_ = {.id = control.subscription_id()};
+}
+
+SubscriptionReport AppendStream::GetSubscriptionReport() const {
+  const std::scoped_lock lock(report_mutex_);
+  return report_;
+}
+
+void AppendStream::UpdateSubscriptionReport() {
+  const std::scoped_lock lock(report_mutex_);
+  if (reply_.subscription_id() != report_.id) return;
+  report_.delivered_lsn = Lsn::FromValue(reply_.delivered_lsn());
+  report_.has_ended = reply_.has_subscription_ended();
+}
+
 void AppendStream::Stop() {
   is_stopped_ = true;
   sender_wakeup_.NotifyOne();
@@ -79,6 +109,7 @@ void AppendStream::Stop() {
 void AppendStream::DiscardQueue() {
   std::string().swap(queue_);
   queue_offset_ = 0;
+  queue_send_time_ = TimePoint::min();
   resend_lsn_ = Lsn();
 }
 
@@ -195,6 +226,8 @@ absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply
   sender_wakeup_.NotifyOne();
   sender_finished.Wait();
   DiscardQueue();
+  const std::scoped_lock lock(report_mutex_);
+  report_.has_ended = !unsent_control_;
   return status;
 }
 
@@ -223,7 +256,9 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
     return MakeError(absl::StatusCode::kInvalidArgument, "it reported frame_count {}, which was not sent",
                      reply_.frame_count());
   }
+  if (reply_.subscription_id() != 0) UpdateSubscriptionReport();
   if (reply_.frame_count() > answered_frame_count_) {
+    answered_frame_time_ = send_times_[reply_.frame_count() - answered_frame_count_ - 1];
     if (send_times_.size() >= kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
     for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
     last_answer_time_ = GetTime();
@@ -263,10 +298,15 @@ void AppendStream::SendFrames(Channel& channel) {
       // The next frame flushes it.
       heartbeat_time = targets_time_;
     }
+    if (unsent_control_) {
+      QueueControlFrame(channel);
+      heartbeat_time = send_times_.back();
+    }
     if (resend_lsn_ && queue_.empty()) resend_lsn_ = owner_.CollectMissingChunks(node_, *resend_lsn_, queue_);
-    if (queue_.empty() && GetTime() < heartbeat_time) {
+    const TimePoint send_time = queue_.empty() ? heartbeat_time : std::min(heartbeat_time, queue_send_time_);
+    if (GetTime() < send_time) {
       is_sender_idle_ = true;
-      sender_wakeup_.Wait(heartbeat_time);
+      sender_wakeup_.Wait(send_time);
       is_sender_idle_ = false;
       continue;
     }
@@ -285,6 +325,14 @@ void AppendStream::QueueTargetsFrame(Channel& channel) {
   owner_.ListVerificationTargets(node_).AppendToString(&output);
   channel.EndFrame();
   send_times_.push_back(targets_time_ = GetTime());
+}
+
+void AppendStream::QueueControlFrame(Channel& channel) {
+  std::string& output = channel.BeginFrame();
+  AppendDistributionHeader(output);
+  std::exchange(unsent_control_, std::nullopt).value_or(pb::DistributionControl()).AppendToString(&output);
+  channel.EndFrame();
+  send_times_.push_back(GetTime());
 }
 
 void AppendStream::QueueFrame(Channel& channel) {

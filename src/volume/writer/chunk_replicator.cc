@@ -69,15 +69,20 @@ void ChunkReplicator::ResendIfStuck() {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
   const Batch* oldest = tracker_.GetOldestBatch();
-  if (oldest == nullptr ||
-      now - std::max(oldest->append_time, last_resend_time_) < context_.state.options.heartbeat_period) {
+  if (oldest == nullptr || now - std::max(oldest->append_time + frame_interval_, last_resend_time_) <
+                               context_.state.options.heartbeat_period) {
     return;
   }
   RecordProbe("volume.resend");
   last_resend_time_ = now;
+  std::vector<Lsn> resend_limits;
+  resend_limits.reserve(streams_.size());
+  for (const auto& stream : streams_) {
+    resend_limits.push_back(stream == nullptr ? Lsn() : stream->GetSubscriptionReport().GetResendLimit());
+  }
   // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes. All of them
   // lack a batch that is about to be queued.
-  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period)) {
+  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period, resend_limits)) {
     streams_[index]->GetLoop().Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }

@@ -35,8 +35,9 @@ ChunkReplicator::Callbacks Distributor::GetReplicatorCallbacks() {
           .handle_complete_batch = [this](const BatchPointer& batch) { HandleCompleteBatch(*batch); }};
 }
 
-void Distributor::Start(DataReplicator& replicator) {
-  Spawn(state_.distribution_loop, [this, &replicator] { Run(replicator); });
+void Distributor::Start(DataReplicator& replicator, std::function<void(Lsn)> handle_dispatch) {
+  Spawn(state_.distribution_loop,
+        [this, &replicator, handle_dispatch = std::move(handle_dispatch)] { Run(replicator, handle_dispatch); });
 }
 
 void Distributor::AddLogBatch(const BatchPointer& batch) {
@@ -46,7 +47,7 @@ void Distributor::AddLogBatch(const BatchPointer& batch) {
   batch_queued_.Notify();
 }
 
-void Distributor::Run(DataReplicator& replicator) {
+void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>& handle_dispatch) {
   DistributionBatchBuilder builder;
   std::string buffer;
   LogBatch log_batch;
@@ -76,6 +77,7 @@ void Distributor::Run(DataReplicator& replicator) {
     builder.FinishBatch(batch->encoded_chunks, batch->chunks);
     if (IsBugInjected("trim_at_mark_quorum") && batch->ends_transaction) durable_lsn_ = batch->end;
     replicator.SendBatch(batch);
+    handle_dispatch(batch->end);
   }
 }
 

@@ -233,7 +233,8 @@ MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
   return ~GetMembersAt(segments_[GetIndex(segment)], Lsn());
 }
 
-std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time) const {
+std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time,
+                                                     std::span<const Lsn> resend_limits) const {
   const auto is_overdue = [&](const PendingChunk& chunk) { return chunk.batch->batch->append_time <= max_append_time; };
   std::set<size_t> node_indexes;
   for (const Segment& segment : segments_) {
@@ -243,8 +244,11 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time) 
     for (size_t index = 0; index < segment.counted.size(); ++index) {
       const Acknowledgement& counted = segment.counted[index];
       const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
-      if ((deferred == segment.deferred.end() ? counted : *deferred).scl < end) {
-        node_indexes.insert(segment.route->nodes[index]->index);
+      const Lsn scl = (deferred == segment.deferred.end() ? counted : *deferred).scl;
+      const auto* missing = std::ranges::upper_bound(segment.pending, scl, {}, &PendingChunk::end);
+      const size_t node_index = counted.node->index;
+      if (scl < end && (node_index >= resend_limits.size() || missing->end <= resend_limits[node_index])) {
+        node_indexes.insert(node_index);
       }
     }
   }
@@ -252,7 +256,7 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time) 
 }
 
 std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes,
-                                                           std::string& output) const {
+                                                           std::string& output, Lsn last_lsn) const {
   // During a stall there can be a million pending chunks, so the loop over them reads only this compact table.
   std::vector<Lsn> scls(segments_.size(), Lsn::GetMax());
   for (size_t index = 0; index < segments_.size() && !batches_.empty(); ++index) {
@@ -260,8 +264,8 @@ std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn
     if (counted != segments_[index].counted.end()) scls[index] = counted->scl;
   }
   const auto get_end = [](const PendingBatch& pending) { return pending.batch->end; };
-  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end); pending != batches_.end();
-       ++pending) {
+  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end);
+       pending != batches_.end() && get_end(*pending) <= last_lsn; ++pending) {
     if (output.size() >= max_bytes) return after_lsn;
     const Batch& batch = *pending->batch;
     for (const ChunkRange& chunk : batch.chunks) {

@@ -13,7 +13,7 @@ target_link_libraries(hexad_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_simulated_c
 # The seeds must also reach the worst cases of the fault model.
 add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 --require-probes
   budget.2_old_1_lost engine.uncached_cell_read engine.upgrade_merged fault.most_directories_empty fault.older_etcd
-  controller.log_segment_removed controller.log_voter_change
+  controller.log_segment_removed controller.log_voter_change storage.distributor_reset volume.distributor_lagged
   hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame
   storage.delta_fetched storage.delta_unreadable storage.deltas_materialized storage.held_redo_flushed
   storage.pinned_page_read storage.pinned_pages_loaded
@@ -42,7 +42,9 @@ hexad_add_test(simulated_cluster_test
           failover_progress_test.cc
           repair_progress_test.cc
           repeated_restore_test.cc
+          log_distribution_test.cc
           log_only_base_test.cc
+          frame_schedule_test.cc
           log_path_test.cc
           log_quorum_test.cc
           log_recovery_test.cc
@@ -56,6 +58,9 @@ hexad_add_test(simulated_cluster_test
 add_test(NAME KnownIssue.ConsecutiveShortRunsAreDelayed
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*ConsecutiveShortRunsAreNotDelayed)
 set_tests_properties(KnownIssue.ConsecutiveShortRunsAreDelayed PROPERTIES PASS_REGULAR_EXPRESSION "the last run was delayed")
+add_test(NAME KnownIssue.EtcdElectionDelaysFailover
+  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*EtcdElectionDelaysFailover/*)
+set_tests_properties(KnownIssue.EtcdElectionDelaysFailover PROPERTIES PASS_REGULAR_EXPRESSION "the failover exceeded its limit")
 add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES
@@ -66,7 +71,7 @@ hexad_add_known_issues(simulated_cluster_test
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController
   RepairWaitsForDeclareLostAfterReboots RepairWaitsIfAllLogOnlyVotersLag
-  NewCopyFetchesLogAfterWaitingForTransferSlot RestoredEtcdDelaysFailover
+  RestoredEtcdDelaysFailover
   StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
   WritesWaitForTransferOfWholeSegment OverloadTimesOutEveryCommit)
 # With about one seed in eight, a commit still gets through.
