@@ -53,4 +53,6 @@ and 1,338 connections still waited for admission. The writer's profile is flat: 
 
 - **Expanding every cell before a second round.** Keys in flight share leaves, and those transactions upgraded them one by one, while their other cells lost their frames.
   The upgrades now start together, before any expansion. A cell also counts for more in the throttle as the share of whole pages rises.
+- **Counting that share only linearly.** With data 22 times a cache of 8 MiB and a small index, a row change took 2.24 reads and 2,800 bytes, against 1.72 and 1,480 at 9943ee9 (one run each).
+  A cell now counts as a whole frame from a share of 12% on, which gave 1.52 to 1.54 reads and 1,400 to 1,700 bytes. The table above precedes this rule, which starts at 6%; its last row had about 5%.
 - **A node that had failed got its next reads with the long hedge delay.** Wider batches mean fewer failures, and so a shorter avoidance of a stalled node. Its requests are now hedged at the ordinary delay.

@@ -36,6 +36,13 @@ size_t CountFrames(size_t cache_bytes) {
   return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
 }
 
+// Keys in flight that share a leaf need the whole page, so admitting more of them raises the measured share further.
+// From twice this share on, each key therefore counts as a frame.
+double EstimateWholePageShare(double measured_share) {
+  constexpr double kMaxStableShare = 0.06;
+  return std::clamp(measured_share / kMaxStableShare - 1, std::min(measured_share, 1.), 1.);
+}
+
 [[noreturn]] void ThrowReadError(const absl::Status& status, PageId page_id, const CallContext& context) {
   ThrowIfCancelled(context);
   if (absl::IsOutOfRange(status)) {
@@ -196,7 +203,8 @@ void BufferPool::ReserveLoads(LoadCount count, const CallContext& context,
                               std::optional<LoadThrottle::Reservation>& result, LoadThrottle::Priority priority) {
   const TimePoint start_time = GetTime();
   // Only the writer has compact frames.
-  const double whole_page_share = snapshots_.IsWriter() ? states_[context.loop].whole_page_share : 1;
+  const double whole_page_share =
+      snapshots_.IsWriter() ? EstimateWholePageShare(states_[context.loop].whole_page_share) : 1;
   count.cell_count += static_cast<size_t>(static_cast<double>(count.cell_count * (CompactFrames::kCountPerFrame - 1)) *
                                           whole_page_share);
   result.emplace(throttle_, count, priority, context.deadline);
