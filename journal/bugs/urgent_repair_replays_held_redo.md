@@ -10,3 +10,6 @@ made the sources offer newer pages. That took 4 s of the 5 s on a free machine, 
 If a snapshot holds that point, an urgent new copy asks the writer to [pin](../decisions/pinned_snapshots.md) it at once.
 
 **Tests.** `CatchUpOfferTest`.
+
+**Result.** In that case the new copy fetched 12 to 24 MiB of redo and 32 MiB of pages (two runs). A first version still fetched 90 MiB, because an offer of pages did not
+report the held redo behind it. On an overloaded machine commits stopped for 1.5, 8.6 and 9.1 s. In the last run, etcd's requests timed out throughout.

@@ -27,3 +27,13 @@ it is then a weak signal.
 | Otherwise | Chunks |
 
 One WAL range for all shared copies was not built. It would still be read from the disk, and the two offers leave only short holes and the copies that have just been materialized.
+
+## What failed
+
+- The throttle took its baselines at its first request. A spare node has measured no latency by then, so every commit looked slow, and the rate stayed at its floor for 1.4 s.
+- Deltas raise the SCL only every 16 MiB, so on a slow link the controller could take them for a delivery fault. It now counts a running fetch as progress.
+
+## Results
+
+No rate has been measured on idle cores, for the whole or for any part. `scripts/bench segment` and `scripts/bench full-segment` do that.
+Nothing was done for `hexad verify`, whose writer still reads every leaf.
