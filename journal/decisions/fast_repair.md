@@ -31,6 +31,8 @@ One WAL range for all shared copies was not built. It would still be read from t
 ## What failed
 
 - The throttle took its baselines at its first request. A spare node has measured no latency by then, so every commit looked slow, and the rate stayed at its floor for 1.4 s.
+- After one request to a slow source was abandoned, its other fibers took the same stripe in turn: 13 replies crossed a slow link for a copy of four stripes.
+  `SlowLinkTest.ReturningSiteTransfersPagesOnce` showed that. Such a source now leaves the transfer.
 - Deltas raise the SCL only every 16 MiB, so on a slow link the controller could take them for a delivery fault. It now counts a running fetch as progress.
 
 ## Results

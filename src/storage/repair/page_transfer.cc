@@ -67,6 +67,8 @@ struct PageTransfer::Job {
   // The source of the fastest reply, unless it has failed since, and the time that a full stripe takes at that rate.
   const Peer* fastest_peer = nullptr;
   std::chrono::duration<double> fastest_stripe_duration{};
+  // The sources that have had a request abandoned. Their replies would still cross the link, so they get no more.
+  MemberSet abandoned_sources = 0;
   // By PeerCopy::member_index.
   std::map<size_t, Speed> speeds;
 };
@@ -83,6 +85,7 @@ class PageTransfer::StripeSource final : public CopySource {
         job_.stripe_condition.Wait();
         continue;
       }
+      if ((job_.abandoned_sources & GetMemberBit(source_.member_index)) != 0) break;
       if (ShouldYieldToMaterializer(transfer_.store_, job_.copy)) {
         RecordProbe("storage.transfer_yielded");
         break;
@@ -147,6 +150,7 @@ class PageTransfer::StripeSource final : public CopySource {
       }
       RecordProbe("storage.slow_source_abandoned");
       source_.peer->MarkSlow();
+      job_.abandoned_sources |= GetMemberBit(source_.member_index);
       return absl::DeadlineExceededError("another source is much faster");
     }
     if (call->reply.ok() && !call->reply->contents().empty()) {
