@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "simulation/cluster/scripted_scenario.h"
+#include "simulation/known_issue.h"
 #include "simulation/page_history/page_history.h"
 #include "simulation/seed_range.h"
 
@@ -55,21 +56,7 @@ class LossScenario : public Scenario {
   }
 
   void ReturnLogNodeBetweenFences(bool restarts_peers) {
-    ASSERT_TRUE(WaitForPromotion());
-    GetOperator().RequireRedundancy();
-    CutPower(GetControllers());
-    for (int count = 0; count < 3; ++count) ASSERT_EQ(history_.CommitTransaction(*writer_, 6, 20), absl::OkStatus());
-    ClusterSnapshot snapshot = TakeSnapshot();
-    CommitTransaction();
-    Sleep(1s);
-    snapshot.erase("log-a0");
-    CutPower(GetNodes());
-    for (const auto& [name, disk_snapshot] : snapshot) {
-      GetMachine(name).GetDisk().RestoreSnapshot(disk_snapshot);
-      GetMachine(name).Restart();
-    }
-    RestartWriter();
-    Sleep(5s);
+    ASSERT_NO_FATAL_FAILURE(RestoreAllButOneLogNode());
     ASSERT_TRUE(WaitForProbe("recovery.retry") && WaitForProbe("recovery.incomplete_log"));
     Lsn required_lsn = Lsn::GetMax();
     ASSERT_TRUE(AcceptReportedLoss(required_lsn));
@@ -90,7 +77,40 @@ class LossScenario : public Scenario {
     CommitAcrossRestart();
   }
 
+  // Returns whether the volume opens again, with the accepted prefix.
+  bool FailOverAfterAcceptedLoss(bool does_log_node_return) {
+    RestoreAllButOneLogNode();
+    Lsn required_lsn = Lsn::GetMax();
+    EXPECT_TRUE(AcceptReportedLoss(required_lsn) && WaitForPromotion());
+    Sleep(1s);
+    if (does_log_node_return) StartStoppedMachines(GetNodes());
+    Sleep(1s);
+    RestartWriter();
+    if (!WaitForPromotion()) return false;
+    ExpectPrefix(required_lsn);
+    return true;
+  }
+
  private:
+  // The node stays down. Its VDL is above the restored log, whose last commits only the log segment has.
+  void RestoreAllButOneLogNode() {
+    ASSERT_TRUE(WaitForPromotion());
+    GetOperator().RequireRedundancy();
+    CutPower(GetControllers());
+    for (int count = 0; count < 3; ++count) ASSERT_EQ(history_.CommitTransaction(*writer_, 6, 20), absl::OkStatus());
+    ClusterSnapshot snapshot = TakeSnapshot();
+    CommitTransaction();
+    Sleep(1s);
+    snapshot.erase("log-a0");
+    CutPower(GetNodes());
+    for (const auto& [name, disk_snapshot] : snapshot) {
+      GetMachine(name).GetDisk().RestoreSnapshot(disk_snapshot);
+      GetMachine(name).Restart();
+    }
+    RestartWriter();
+    Sleep(5s);
+  }
+
   ClusterSnapshot TakeSnapshot() {
     ClusterSnapshot snapshot;
     for (Machine* node : GetNodes()) snapshot[node->name] = node->GetDisk().TakeSnapshot();
@@ -245,20 +265,35 @@ TEST_P(AcceptedLossTest, OpensAPrefixAndKeepsLaterCommits) {
   scenario.GetSimulator().RunFiber([&](Environment&) { scenario.RunRandomRestores(); });
 }
 
-// The log node's VDL is above the accepted cut, whose last commits only the log segment has.
-TEST(LateLogNodeTest, ReturnBeforeTheStorageLimitLosesNoKeptCommit) {
+ClusterConfiguration CreateLogConfiguration() {
   ClusterConfiguration configuration = CreateSmallConfiguration();
   configuration.log_nodes_per_site = 3;
   configuration.volume.mark_interval = 200ms;
   configuration.volume.silence_timeout = 2s;
   configuration.storage.gossip_period = 50ms;
+  return configuration;
+}
+
+TEST(LateLogNodeTest, ReturnBeforeTheStorageLimitLosesNoKeptCommit) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Random random(seed);
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    LossScenario scenario(seed, configuration, random);
+    LossScenario scenario(seed, CreateLogConfiguration(), random);
     scenario.GetSimulator().RunFiber(
         [&](Environment&) { scenario.ReturnLogNodeBetweenFences(/*restarts_peers=*/seed > 2); });
   }
+}
+
+// Its peers adopt its void VDL, which hides how far they have trimmed their logs.
+TEST(KnownIssueTest, DISABLED_NodeThatReturnsAfterAcceptedLossBlocksFailover) {
+  ExpectRequirement([](uint64_t seed, bool does_log_node_return) {
+    Random random(seed);
+    LossScenario scenario(seed, CreateLogConfiguration(), random);
+    bool has_opened = false;
+    scenario.GetSimulator().RunFiber(
+        [&](Environment&) { has_opened = scenario.FailOverAfterAcceptedLoss(does_log_node_return); });
+    return has_opened;
+  });
 }
 
 }  // namespace
