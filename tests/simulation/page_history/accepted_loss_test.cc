@@ -82,7 +82,9 @@ class LossScenario : public Scenario {
     RestoreAllButOneLogNode();
     Lsn required_lsn = Lsn::GetMax();
     EXPECT_TRUE(AcceptReportedLoss(required_lsn) && WaitForPromotion());
-    Sleep(1s);
+    // The nodes have heard a VDL at the cut, but none of the new epoch.
+    Sleep(50ms);
+    writer_->GetMachine().CutPower();
     if (does_log_node_return) StartStoppedMachines(GetNodes());
     Sleep(1s);
     RestartWriter();
