@@ -320,6 +320,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 ### WAL, page files and old disks
 
 - [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
+- [A void VDL blocks the recovery after an accepted loss](bugs/void_vdl_blocks_recovery.md)
 - [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)

@@ -82,7 +82,7 @@ class LossScenario : public Scenario {
     RestoreAllButOneLogNode();
     Lsn required_lsn = Lsn::GetMax();
     EXPECT_TRUE(AcceptReportedLoss(required_lsn) && WaitForPromotion());
-    // The nodes have heard a VDL at the cut, but none of the new epoch.
+    // No node has heard a VDL of the new epoch by then.
     Sleep(50ms);
     writer_->GetMachine().CutPower();
     if (does_log_node_return) StartStoppedMachines(GetNodes());
@@ -286,7 +286,7 @@ TEST(LateLogNodeTest, ReturnBeforeTheStorageLimitLosesNoKeptCommit) {
   }
 }
 
-// Its peers adopt its void VDL, which hides how far they have trimmed their logs.
+// Recovery ignores the node's void VDL, and so asks its copy for log batches that it has trimmed.
 TEST(KnownIssueTest, DISABLED_NodeThatReturnsAfterAcceptedLossBlocksFailover) {
   ExpectRequirement([](uint64_t seed, bool does_log_node_return) {
     Random random(seed);
