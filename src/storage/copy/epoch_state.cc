@@ -4,6 +4,7 @@
 
 #include "protocol/cuts.h"
 #include "protocol/encoding.h"
+#include "protocol/log_segment.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/divergence.h"
@@ -68,10 +69,17 @@ void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
 }
 
 void EpochState::ApplyEpoch(const pb::VolumeEpoch& volume_epoch) {
+  const bool has_missed_loss = GetEpoch() < volume_epoch.data_loss_epoch();
   volume_epoch_ = volume_epoch;
   fence_number_ = 0;
   storage_limit_ = Lsn::GetMax();
   for (const auto& [segment, copy] : copies_.GetCopies()) {
+    // It has trimmed log batches that the accepted cut keeps, and that the restored data copies may lack.
+    if (has_missed_loss && segment == kLogSegment && copy->IsUsable() && UsesLogSegment(volume_epoch_) &&
+        copy->manifest_base.lsn > GetLogStartLsn(volume_epoch_)) {
+      copy->manifest_base = {};
+      copy->chain = ChunkChain();
+    }
     CheckStoredPages(copies_, volume_epoch_, *copy);
     const Lsn old_tail = copy->chain.GetTail();
     copy->chain.RemoveVoidChunks([&](Lsn end) { return IsVoid(volume_epoch_, end); });
@@ -87,6 +95,8 @@ void EpochState::WaitUntilEpochIsDurable() {
 
 void EpochState::AdvanceReadPoints(Lsn durable_lsn, Lsn min_read_point, const PinnedSnapshots& pinned_snapshots) {
   if (durable_lsn.GetEpoch() > GetEpoch()) return;
+  // From a node that has missed an accepted loss of commits.
+  if (durable_lsn.GetEpoch() < volume_epoch_.data_loss_epoch() && IsVoid(volume_epoch_, durable_lsn)) return;
   if (durable_lsn > durable_lsn_) {
     durable_lsn_ = durable_lsn;
     durable_lsn_time_ = GetTime();

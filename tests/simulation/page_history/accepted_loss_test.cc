@@ -286,8 +286,8 @@ TEST(LateLogNodeTest, ReturnBeforeTheStorageLimitLosesNoKeptCommit) {
   }
 }
 
-// Recovery ignores the node's void VDL, and so asks its copy for log batches that it has trimmed.
-TEST(KnownIssueTest, DISABLED_NodeThatReturnsAfterAcceptedLossBlocksFailover) {
+// Recovery ignores the node's void VDL, and must not ask its copy for log batches that it has trimmed.
+TEST(LateLogNodeTest, ReturnAfterTheCutDoesNotBlockAFailover) {
   ExpectRequirement([](uint64_t seed, bool does_log_node_return) {
     Random random(seed);
     LossScenario scenario(seed, CreateLogConfiguration(), random);
