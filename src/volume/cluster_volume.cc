@@ -6,7 +6,9 @@
 #include <mutex>
 #include <optional>
 
+#include "protocol/chunk.h"
 #include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 #include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
 #include "volume/argument_checks.h"
@@ -35,6 +37,20 @@ std::vector<EventLoop*> CreateLoops(Environment& environment, std::string_view n
   for (size_t index = 0; index < loops.size(); ++index)
     loops[index] = &environment.CreateEventLoop(fmt::format("{}-{}", name, index));
   return loops;
+}
+
+// The segment positions cover every record up to the result. That can be below the readable LSN, because the tail index
+// raises them only for whole ranges, and a replica's range can span it.
+Lsn FindPositionsLsn(const TailIndex& tail_index, Lsn durable_lsn) {
+  const Lsn readable_lsn = tail_index.GetReadableLsn(durable_lsn);
+  for (const BatchPointer& batch : tail_index.ListBatches(Lsn::GetMax())) {
+    for (std::string_view input = batch->encoded_chunks; !input.empty();) {
+      const absl::StatusOr<Chunk> chunk = ConsumeChunk(input);
+      HEXAD_CHECK(chunk.ok(), "{}", GetMessage(chunk.status()));
+      if (chunk->segment == kLogSegment) return std::min(readable_lsn, Lsn::FromValue(chunk->first.GetValue() - 1));
+    }
+  }
+  return readable_lsn;
 }
 
 absl::Status MakeNotWriterError() { return absl::UnavailableError("this server is not the writer"); }
@@ -299,7 +315,7 @@ class ClusterVolume final : public Volume {
                            // The positions rise before the readable LSN does, and a braced list is evaluated in order.
                            .get_segment_lsns =
                                [this] {
-                                 return std::pair{state_.tail_index.GetReadableLsn(GetDurableLsn()),
+                                 return std::pair{FindPositionsLsn(state_.tail_index, GetDurableLsn()),
                                                   state_.segment_positions.ListPositions()};
                                }});
     if (peer_service_ != nullptr) peer_service_->AddHandlers(rpc_server_, [this] { return GetServerView(); });
