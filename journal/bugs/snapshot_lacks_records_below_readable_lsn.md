@@ -10,5 +10,4 @@ received the last distribution batch passed the check.
 
 **Fix.** The server names the LSN just before its first retained log batch, if that is lower.
 
-**Test.** That seed failed before the fix. The cause comes from reading the source and that seed's catalog. The fix also changes the seed's later events, so its
-passing is weak evidence, and there is no directed test yet.
+**Test.** `SegmentPositionsOfEveryServerCoverTheLsnThatItNames` failed before the fix, with 124 uncovered pages in 300 replies.

@@ -4,6 +4,7 @@
 #include "backup/format/object_names.h"
 #include "backup/restore_pin.h"
 #include "simulation/backup/archived_cluster.h"
+#include "volume/replica/log_service.pb.h"
 
 namespace hexad::simulation {
 namespace {
@@ -200,6 +201,29 @@ TEST_F(ArchiverTest, FillsTheGapOfAPowerLossFromTheNodes) {
     EXPECT_EQ(CountRanges(), 2);
     EXPECT_TRUE(absl::IsOutOfRange(source->CheckRestore({.time_us = untimed_us}).status()));
     source->CheckRandomRestores(10);
+  });
+}
+
+// A snapshot requires these positions of its copy, and nothing else.
+TEST_F(ArchiverTest, SegmentPositionsOfEveryServerCoverTheLsnThatItNames) {
+  configuration.log_nodes_per_site = 3;
+  RunScript([&] {
+    pb::LogPositionRequest request;
+    request.set_needs_segment_lsns(true);
+    size_t uncovered_count = 0;
+    for (size_t index = 0; index < 300; ++index) {
+      GetCluster().GetWorkload().StartBurst(5ms);
+      RpcClient client(GetCluster().GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(),
+                       *EventLoop::GetCurrent(), SimulatedCluster::GetAddress(*GetCluster().GetServers()[index % 3]));
+      const pb::LogPosition position = client.Call<pb::LogPosition>(request, GetTime() + 1s).value();
+      for (const PageId id : GetCluster().GetShadowLog().ListPages()) {
+        const Lsn lsn = GetCluster().GetShadowLog().ComputePage(id, Lsn::FromValue(position.lsn())).page.lsn;
+        const int segment = static_cast<int>(id.segment);
+        uncovered_count +=
+            lsn.GetValue() > (segment < position.segment_lsns_size() ? position.segment_lsns(segment) : 0);
+      }
+    }
+    EXPECT_EQ(uncovered_count, 0);
   });
 }
 
