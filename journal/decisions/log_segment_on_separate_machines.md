@@ -41,3 +41,5 @@ Another set of machines, whose writer had a slower processor, so only the ratios
 - **The writer's cores are now the limit:** they were 7% idle, at 11 µs for each row change. Of the machine, the session loops had 52% (the engine 21, SQL 13, the protocol 6), and no
   function over 5%. The log's loops had 9%, the tunnel 13%, and the distributor 4%, for chunks that it built and never sent.
 - The large ledger with compact frames and wider read batches reached 117,000/s, with a p99 of 371 ms, 5.3 reads in each message and a writer that was half idle. Another generator may have overlapped that run.
+
+**Next question.** Do the outage rules, the failover and the power loss hold with distributors on a real network, and what rate holds for five minutes, beside 9943ee9?
