@@ -63,6 +63,9 @@ fell into the time when every node's 32 MiB of redo memory had filled, and mater
 creates a file and saves a manifest. The scheduling policies made no difference that these loads could show. Distribution by log nodes takes 2.1 more cores, and saves only
 the writer's link, which one machine does not have.
 
+The final comparison, with the writer distributing, had p99s of 7.9, 24 and 8.5 ms, and capacities of 366,000, 672,000 and 555,000/s against 863,000: 64%, and so a miss.
+The nodes took 63, 22 and 26 µs for each row change in those three loads. The first was not profiled, but fits all nodes starting to materialize together.
+
 ## Rejected
 
 - **Longer marks** merge more records into each chunk, but keep the burst, and spreading it afterwards doubles the lag.
