@@ -12,3 +12,8 @@ hedged only after twice that latency. That read consumes the estimate, so a memb
 A fixed, longer delay would have left too few attempts within the deadline whenever a site is silent. Writes are unchanged.
 
 **Test.** `EtcdGatewayTest.OverloadedEtcdGetsNoHedgesOrHandshakes`. With members that answer in 3 s, 20 reads took 80 requests and 80 connections, and now take 20 and none.
+
+**That fix probably caused another storm.** On separate machines with 600 nodes, and a second cluster starting on them, etcd was not founded in six minutes. Each member accepted 1,100 connections
+a second and held 2,000, and its one handshake thread was busy, so the members' own surveys got no answer within their 2 s. It was founded as soon as the nodes had stopped. An attempt's *handshake* also
+outlasted the deadline, so a node's next read added a connection while the member could skip none of the earlier ones. A handshake now ends at the deadline, as before the fix.
+`ReadStopsConnectingAtItsDeadline` fails without that.

@@ -148,8 +148,9 @@ void EtcdGateway::StartAttempt(const std::shared_ptr<Call>& call, size_t member,
   call->is_pending[member] = true;
   Spawn([self = shared_from_this(), call, member, deadline, is_first = call->attempt_count++ == 0] {
     const TimePoint start_time = self->clock_.GetTime();
+    // A member skips the handshake of a closed connection. Otherwise those of earlier reads would fill its queue.
     absl::StatusOr<std::string> body =
-        self->PostToMember(member, call->request, call->is_read ? kNoDeadline : deadline);
+        self->PostToMember(member, call->request, call->is_read ? kNoDeadline : deadline, deadline);
     call->is_pending[member] = false;
     if (!body.ok()) {
       call->last_error = body.status();
@@ -184,9 +185,10 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::PostOnce(const std::string& path
   return Reply{.body = *std::move(reply_body)};
 }
 
-absl::StatusOr<std::string> EtcdGateway::PostToMember(size_t member, const HttpRequest& request, TimePoint deadline) {
-  absl::StatusOr<HttpResponse> response =
-      clients_[member].SendRequest(request, std::min(deadline, clock_.GetTime() + options_.request_timeout));
+absl::StatusOr<std::string> EtcdGateway::PostToMember(size_t member, const HttpRequest& request, TimePoint deadline,
+                                                      TimePoint connect_deadline) {
+  absl::StatusOr<HttpResponse> response = clients_[member].SendRequest(
+      request, std::min(deadline, clock_.GetTime() + options_.request_timeout), connect_deadline);
   if (response.ok() && response->status_code == 200) {
     return std::move(response->body);
   }

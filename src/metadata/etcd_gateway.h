@@ -27,8 +27,9 @@ class EtcdGateway : public std::enable_shared_from_this<EtcdGateway> {
 
   // Posts to one member after another, without abandoning the slow ones, and returns the first reply. Suspends.
   absl::StatusOr<Reply> PostWithFailover(const std::string& path, std::string body, TimePoint deadline);
-  // The same for a request that changes nothing. It adds no load to an etcd whose members are all slow: its attempts
-  // outlast `deadline`, which keeps their connections, and after a slow read it is hedged late. Suspends.
+  // The same for a request that changes nothing. It adds no load to an etcd whose members are all slow: its attempts,
+  // once connected, outlast `deadline`, which keeps their connections, and after a slow read it is hedged late.
+  // Suspends.
   absl::StatusOr<Reply> PostRead(const std::string& path, std::string body, TimePoint deadline);
   // As PostWithFailover, but first finds a member that is up, and then waits for `expensive_hedge_delay`. Suspends.
   absl::StatusOr<Reply> PostExpensive(const std::string& path, std::string body, TimePoint deadline);
@@ -42,7 +43,8 @@ class EtcdGateway : public std::enable_shared_from_this<EtcdGateway> {
                                         bool is_read = false);
   // Returns the preferred member, after a probe unless it has just replied.
   absl::StatusOr<size_t> FindLiveMember(TimePoint deadline);
-  absl::StatusOr<std::string> PostToMember(size_t member, const HttpRequest& request, TimePoint deadline);
+  absl::StatusOr<std::string> PostToMember(size_t member, const HttpRequest& request, TimePoint deadline,
+                                           TimePoint connect_deadline = kNoDeadline);
   void PostponeSilentSites(const Call& call, std::span<size_t> members) const;
   void StartAttempt(const std::shared_ptr<Call>& call, size_t member, TimePoint deadline);
   std::vector<size_t> RankMembers();

@@ -223,7 +223,8 @@ HttpClient::HttpClient(Network& network, std::string address, HttpClientOptions 
 
 HttpClient::~HttpClient() = default;
 
-absl::StatusOr<HttpResponse> HttpClient::SendRequest(const HttpRequest& request, TimePoint deadline) {
+absl::StatusOr<HttpResponse> HttpClient::SendRequest(const HttpRequest& request, TimePoint deadline,
+                                                     TimePoint connect_deadline) {
   http::request<http::string_body> message(http::verb::get, request.target, kHttpVersion, request.body);
   message.method_string(request.method);
   message.set(http::field::host, address_);
@@ -237,7 +238,7 @@ absl::StatusOr<HttpResponse> HttpClient::SendRequest(const HttpRequest& request,
 
   std::unique_ptr<Stream> stream = pool_->TakeConnection();
   if (stream == nullptr) {
-    HEXAD_ASSIGN_OR_RETURN(stream, network_.Connect(address_, deadline));
+    HEXAD_ASSIGN_OR_RETURN(stream, network_.Connect(address_, std::min(deadline, connect_deadline)));
     HEXAD_RETURN_IF_ERROR(CheckServerKind(network_, *stream, options_.server_kind));
   }
   boost::beast::flat_buffer input;

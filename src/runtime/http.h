@@ -47,8 +47,9 @@ class HttpClient {
   ~HttpClient();
 
   // Suspends. Never retries: after an error, the server may or may not have executed the request. A response with
-  // any status code is a success.
-  absl::StatusOr<HttpResponse> SendRequest(const HttpRequest& request, TimePoint deadline);
+  // any status code is a success. A new connection must also be established by `connect_deadline`.
+  absl::StatusOr<HttpResponse> SendRequest(const HttpRequest& request, TimePoint deadline,
+                                           TimePoint connect_deadline = kNoDeadline);
 
  private:
   class ConnectionPool;

@@ -24,15 +24,17 @@ class EtcdGatewayTest : public testing::Test {
     for (size_t index = 0; index < kMemberCount; ++index) {
       const std::string name = fmt::format("etcd{}", index);
       options_.endpoints.push_back({name + ":2379", std::to_string(index / 3)});
-      simulator_.AddMachine(name).Start([this, index](Environment& environment) {
+      members_.emplace_back(&simulator_.AddMachine(name))->Start([this, index](Environment& environment) {
         auto listener = environment.GetNetwork().Listen(options_.endpoints[index].address, Security::kMutualTls);
         HEXAD_CHECK(listener.ok());
         StartHttpServer(*std::move(listener), [this, index](const HttpRequest&) { return ServeRequest(index); },
                         {.request_timeout = 60s});
       });
     }
-    simulator_.GetNetwork().SetConnectObserver(
-        [this](const simulation::Host&, const std::string&, bool is_start) { connection_count_ += is_start ? 1 : 0; });
+    simulator_.GetNetwork().SetConnectObserver([this](const simulation::Host&, const std::string&, bool is_start) {
+      connection_count_ += is_start ? 1 : 0;
+      pending_connect_count_ += is_start ? 1 : -1;
+    });
     simulator_.RunFor(1s);
   }
 
@@ -50,11 +52,13 @@ class EtcdGatewayTest : public testing::Test {
   }
 
   simulation::Simulator simulator_;
+  std::vector<simulation::Machine*> members_;
   EtcdClientOptions options_{.site = "0"};
   std::array<Duration, kMemberCount> latencies_{};
   size_t last_member_ = 0;
   int request_count_ = 0;
   int connection_count_ = 0;
+  int pending_connect_count_ = 0;
 };
 
 TEST_F(EtcdGatewayTest, OverloadedEtcdGetsNoHedgesOrHandshakes) {
@@ -69,6 +73,17 @@ TEST_F(EtcdGatewayTest, OverloadedEtcdGetsNoHedgesOrHandshakes) {
       EXPECT_EQ(request_count_, kReadCount);
       EXPECT_EQ(connection_count_, 0);
     }
+  });
+}
+
+TEST_F(EtcdGatewayTest, ReadStopsConnectingAtItsDeadline) {
+  for (simulation::Machine* member : members_) simulator_.IsolateMachine(*member);
+  simulator_.RunFiber([&](Environment& environment) {
+    const auto gateway = std::make_shared<EtcdGateway>(environment, options_);
+    EXPECT_FALSE(gateway->PostRead("/v3/kv/txn", "{}", GetTime() + kReadTimeout).ok());
+    Sleep(1ms);
+    EXPECT_GT(connection_count_, 1);
+    EXPECT_EQ(pending_connect_count_, 0);
   });
 }
 
