@@ -17,3 +17,4 @@ A fixed, longer delay would have left too few attempts within the deadline whene
 a second and held 2,000, and its one handshake thread was busy, so the members' own surveys got no answer within their 2 s. It was founded as soon as the nodes had stopped. An attempt's *handshake* also
 outlasted the deadline, so a node's next read added a connection while the member could skip none of the earlier ones. A handshake now ends at the deadline, as before the fix.
 `ReadStopsConnectingAtItsDeadline` fails without that.
+On the same machines, two more such starts had a writer after 56 and 45 s. A cluster that started alone on faster ones took 10 to 15 s.

@@ -43,3 +43,19 @@ Another set of machines, whose writer had a slower processor, so only the ratios
 - The large ledger with compact frames and wider read batches reached 117,000/s, with a p99 of 371 ms, 5.3 reads in each message and a writer that was half idle. Another generator may have overlapped that run.
 
 **Next question.** Do the outage rules, the failover and the power loss hold with distributors on a real network, and what rate holds for five minutes, beside 9943ee9?
+
+## With the outage rules, beside 9943ee9
+
+A third set of machines, with an older processor in the writer. Both clusters ran on them at once, and took the load in turn. [The manual](../../docs/scale.md#with-log-nodes) has the figures.
+
+| Round | Row changes/s: new; 9943ee9; floor | Writer's µs for each: new; 9943ee9 | Its bytes |
+|---|---|---|---|
+| 1, just after loading | 364,000; 256,000; 1,019,000 | 13.2; 12.0 | 418; 437 |
+| 2 | 478,000; 304,000; 1,248,000 | 11.1; 12.1 | 426; 440 |
+| 3 | 508,000; 333,000; 1,246,000 | 10.4; 11.6 | 402; 449 |
+
+- The first start [never founded etcd](../bugs/etcd_hedges_cause_handshake_storm.md). Meanwhile 9943ee9 alone reached 316,000, 347,000 and 344,000/s, so the idle neighbour may cost it a tenth.
+- Before the first round's run, the writer once refused writes for one segment. That was not examined.
+- Neither refusal of the first outage came back. The random stalls hit no log node this time. The floor was not run at 300,000/s, so that run has no latency limit to compare with.
+- 750,000/s needs about 7 µs for each row change. The session loops alone take 6 to 8.5, spread over hundreds of functions. Not tried: plans shared between sessions, since each of 4,096
+  has its own and finds it cold; profile-guided optimization; and building no chunks on the writer while distributors deliver them.
