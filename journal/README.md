@@ -325,6 +325,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)
 - [An accepted loss of commits could cut a transaction at the end of a delta file](bugs/accepted_cut_at_delta_end.md)
+- [A removed node could wait at its start for good](bugs/revoked_node_waits_at_start.md)
 - [Hedged reads of a slow etcd caused a storm of TLS handshakes](bugs/etcd_hedges_cause_handshake_storm.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)

@@ -58,6 +58,10 @@ class Startup {
     for (bool is_first = true;; is_first = false) {
       auto result = request(GetTime() + options_.metadata_timeout);
       if (result.ok()) return *std::move(result);
+      // A member that had not yet read this node's revocation may have admitted the earlier requests.
+      if (absl::IsPermissionDenied(result.status())) {
+        environment_.ExitProcess(fmt::format("refusing to start: {}", GetMessage(result.status())));
+      }
       if (is_first) spdlog::warn("waiting for etcd: {}", result.status().ToString());
       backoff.SleepBeforeRetry();
     }
