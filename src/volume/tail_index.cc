@@ -20,7 +20,10 @@ PageTail::PageTail(std::span<const RedoRecord> records) : records_(records.begin
   }
 }
 
-bool PageTail::InitializesPage() const { return hexad::InitializesPage(records_.front().operations); }
+bool PageTail::InitializesPageAfter(Lsn position) const {
+  return (records_.front().lsn > position || IsBugInjected("indexed_page_skips_storage")) &&
+         InitializesPage(records_.front().operations);
+}
 
 absl::Status PageTail::ApplyRecords(Page& page) const {
   for (const RedoRecord& record : records_) {

@@ -25,8 +25,9 @@ class PageTail {
   PageTail(const PageTail&) = delete;
   PageTail& operator=(const PageTail&) = delete;
 
-  // True if the result of ApplyRecords does not depend on the stored page, which may then be Page().
-  [[nodiscard]] bool InitializesPage() const;
+  // True if the result of ApplyRecords does not depend on the stored page, which may then be Page(). Up to the
+  // segment's `position`, the index may lack later records: those that arrived as chunks of the data segment.
+  [[nodiscard]] bool InitializesPageAfter(Lsn position) const;
   // Applies the records above the page's LSN. DataLoss if one does not apply.
   absl::Status ApplyRecords(Page& page) const;
   [[nodiscard]] std::span<const RedoRecord> GetRecords() const { return records_; }

@@ -42,8 +42,8 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
     absl::Status status = absl::UnavailableError("its membership is not known yet");
     if (const RoutePointer route = state_.topology.FindRoute(page_id.segment)) {
       const std::shared_ptr<const PageTail> tail = state_.tail_index.FindPageTail(page_id, snapshot);
-      if (tail != nullptr && tail->InitializesPage()) return tail->ApplyRecords(page = Page());
       const Lsn required_scl = state_.segment_positions.GetPosition(page_id.segment);
+      if (tail != nullptr && tail->InitializesPageAfter(required_scl)) return tail->ApplyRecords(page = Page());
       request.mutable_version()->set_required_scl(required_scl.GetValue());
       status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline);
       if (status.ok() && tail != nullptr) return tail->ApplyRecords(page);

@@ -222,6 +222,45 @@ TEST_P(LogPathTest, ReplicaBelowTheEndOfTheKeptLogDropsItsCache) {
   });
 }
 
+// The successor's backlog has log batches, then data chunks, and then the kept log. The replica gets them as one range,
+// so its tail index has the page's initialization, and lacks the later record.
+TEST_P(LogPathTest, ReadIncludesRecordsThatArrivedAsDataChunks) {
+  RunTest([&] {
+    const auto commit_new_page = [&](PageId page_id) {
+      RedoTransaction transaction;
+      PageEngine::AddPage(page_id, "contents", transaction);
+      ASSERT_EQ(writer_->Commit(transaction, 100ms), absl::OkStatus());
+    };
+    PageEngine& successor = AttachReplica("successor", "a");
+    PageEngine& replica = AttachReplica("replica", "b");
+    const size_t gap_count = replica.GetGapCount();
+    // The replica gets no redo, and cannot claim the volume.
+    scenario_->SetLinksBlocked({&writer_->GetMachine(), &successor.GetMachine()}, {&replica.GetMachine()}, true);
+    scenario_->GetSimulator().GetKeyValueStore().BlockHost(replica.GetMachine());
+    commit_new_page(kCounterPage);
+    counter_ = 1;
+    WaitForReplica(successor);
+    scenario_->SetLinksBlocked({&writer_->GetMachine()}, {&successor.GetMachine()}, true);
+    ASSERT_EQ(IncrementCounter(), absl::OkStatus());
+    Sleep(2 * configuration_.volume.heartbeat_period + 2 * configuration_.volume.mark_interval);
+    SetDistributionBlocked(*writer_, true);
+    commit_new_page({0, 1});
+    writer_->GetMachine().CutPower();
+
+    // The kept log stays above the successor's readable LSN.
+    const int cut_count = scenario_->ReadVolume().volume->volume_epoch().cuts_size();
+    ASSERT_TRUE(
+        WaitUntil([&] { return scenario_->ReadVolume().volume->volume_epoch().cuts_size() > cut_count; }, 10s, 10us));
+    SetDistributionBlocked(successor, true);
+    scenario_->SetLinksBlocked({&successor.GetMachine()}, {&replica.GetMachine()}, false);
+    scenario_->GetSimulator().GetKeyValueStore().UnblockHost(replica.GetMachine());
+    ASSERT_TRUE(WaitUntil([&] { return successor.IsPromoted(); }, 5s));
+    ASSERT_TRUE(WaitUntil([&] { return replica.GetOldestSnapshot() >= successor.GetOldestSnapshot(); }, 5s));
+    ASSERT_EQ(replica.GetGapCount(), gap_count);
+    ExpectCurrentCounter(replica);
+  });
+}
+
 // The last acknowledgement of an inherited batch precedes the fence, and arrives after a successor has committed.
 TEST_P(LogPathTest, InheritedBatchConfirmsNoLeadership) {
   RunTest([&] {

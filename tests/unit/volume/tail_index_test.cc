@@ -58,7 +58,7 @@ TEST(TailIndexTest, IndexAndPositionsTogetherCoverEverySnapshot) {
     Page page = get_version(page_index, std::min(scl, snapshot));
     if (tail != nullptr) {
       ++tail_count;
-      if (tail->InitializesPage()) page = Page();
+      if (tail->InitializesPageAfter(positions.GetPosition(page_index % 2))) page = Page();
       ASSERT_EQ(tail->ApplyRecords(page), absl::OkStatus());
     }
     const Page expected_page = get_version(page_index, snapshot);
