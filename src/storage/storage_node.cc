@@ -112,6 +112,10 @@ class StorageNode::Components {
     sink.AddCounter("hexad_storage_records_total", "Redo records logged.", store_->GetChunkLog().GetRecordCount());
     sink.AddCounter("hexad_storage_wal_syncs_total", "Durable WAL writes.", wal.GetSyncCount());
     sink.AddCounter("hexad_storage_page_reads_total", "Page read requests.", volume_service_.GetPageReadCount());
+    sink.AddCounter("hexad_storage_read_batches_total", "Messages of batched reads that have been answered.",
+                    volume_service_.GetReadBatchCount());
+    sink.AddCounter("hexad_storage_read_batch_seconds_total", "Time taken to answer those messages.",
+                    volume_service_.GetReadBatchDuration() / 1.0s);
     sink.AddCounter("hexad_storage_page_cache_hits_total", "Page reads that needed no disk read.",
                     page_cache_.GetHitCount());
     sink.AddGauge("hexad_storage_page_cache_bytes", "Pages in the node's cache.", page_cache_.GetCachedBytes());

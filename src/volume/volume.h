@@ -127,9 +127,10 @@ class Volume {
 
   // Reads the page, or with `query` one cell of it, as of some durable LSN from `min_snapshot` on. Concurrent reads
   // share messages. Never suspends. `callback` runs once, on the caller's loop, within seconds and not during this
-  // call, and `page` must live until then. A cell read leaves a partial page or the whole one. A read fails unless one
-  // of a few copies can serve it at once: use ReadPage then, which also names the cause of an invalid read. From a
-  // thread that has no loop it fails, and `callback` runs on one of the volume's.
+  // call, and `page` must live until then. `page` is written only just before `callback`, in the same task, so the
+  // reads of one loop may share it. A cell read leaves a partial page or the whole one. A read fails unless one of a
+  // few copies can serve it at once: use ReadPage then, which also names the cause of an invalid read. From a thread
+  // that has no loop it fails, and `callback` runs on one of the volume's.
   virtual void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                          ReadCallback callback) = 0;
 

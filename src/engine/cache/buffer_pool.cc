@@ -167,6 +167,7 @@ bool BufferPool::WaitForReads(std::span<const PageId> page_ids, const CallContex
   const TimePoint start_time = GetTime();
   if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
   if (waiter->has_timed_out) ThrowReadTimeout();
+  states_[context.loop].load_wait_count.Add(1);
   states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
   return has_compact_frame;
 }
@@ -317,6 +318,8 @@ void BufferPool::CollectMetrics(MetricSink& sink) {
                   states_.SumCounters(loops_, &LoopState::cell_read_count));
   sink.AddCounter("hexad_engine_frame_upgrades_total", "Pages read whole after one of their cells.",
                   states_.SumCounters(loops_, &LoopState::upgrade_count));
+  sink.AddCounter("hexad_engine_load_waits_total", "Rounds of batched reads that sessions have waited for.",
+                  states_.SumCounters(loops_, &LoopState::load_wait_count));
   sink.AddCounter("hexad_engine_load_wait_seconds_total", "Time that sessions have waited for batched reads.",
                   states_.SumCounters(loops_, &LoopState::load_wait_us) / 1e6);
   sink.AddCounter("hexad_engine_admission_wait_seconds_total",

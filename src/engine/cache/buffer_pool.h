@@ -137,6 +137,7 @@ class BufferPool {
     LoopCounter load_count;
     LoopCounter cell_read_count;
     LoopCounter upgrade_count;
+    LoopCounter load_wait_count;
     LoopCounter load_wait_us;
     LoopCounter admission_wait_us;
     LoopCounter rollback_count;

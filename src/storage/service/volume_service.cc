@@ -221,7 +221,10 @@ absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request,
   for (const pb::SegmentVersion& version : request.versions()) {
     versions.push_back({FindVersion(version).value_or(nullptr), Lsn::FromValue(version.snapshot_lsn())});
   }
+  const TimePoint start_time = GetTime();
   batch_executor_.ExecuteReads(versions, reads, *reply.mutable_results());
+  ++read_batch_count_;
+  read_batch_duration_ += GetTime() - start_time;
   return absl::OkStatus();
 }
 

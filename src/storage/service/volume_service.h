@@ -25,6 +25,8 @@ class VolumeService {
   void AddHandlers(RpcServer& server);
 
   [[nodiscard]] uint64_t GetPageReadCount() const { return page_read_count_; }
+  [[nodiscard]] uint64_t GetReadBatchCount() const { return read_batch_count_; }
+  [[nodiscard]] Duration GetReadBatchDuration() const { return read_batch_duration_; }
   // The copy, if it can serve exactly this version (I7).
   absl::StatusOr<CopyPointer> FindVersion(const pb::SegmentVersion& version);
 
@@ -71,6 +73,8 @@ class VolumeService {
   LogReadThrottle log_read_throttle_;
   BatchReadExecutor batch_executor_;
   uint64_t page_read_count_ = 0;
+  uint64_t read_batch_count_ = 0;
+  Duration read_batch_duration_{};
   FiberMutex digest_mutex_;
   TimePoint next_digest_time_;
   // The first report to each of the last verifications that found damage, oldest first.

@@ -86,6 +86,8 @@ BatchReader::Caller& BatchReader::GetCurrentCaller() {
 }
 
 void BatchReader::QueueReads(std::vector<Read>& reads) {
+  const TimePoint now = GetTime();
+  for (Read& read : reads) read.queue_time = now;
   std::unique_lock lock(queue_lock_);
   const bool was_empty = queue_.empty();
   std::ranges::move(reads, std::back_inserter(queue_));
@@ -102,6 +104,9 @@ void BatchReader::Run() {
       const std::scoped_lock queue_lock(queue_lock_);
       queue_.swap(reads);
     }
+    Duration queue_wait{};
+    for (const Read& read : reads) queue_wait += start_time - std::min(start_time, read.queue_time);
+    counters_.queue_wait_us += queue_wait / 1us;
     const TimePoint overdue_time = CollectOverdueReads(reads);
     if (reads.empty()) {
       queue_event_.Wait(overdue_time);
@@ -273,8 +278,7 @@ void BatchReader::HandleReply(Request& request, const absl::StatusOr<std::string
   const TimePoint now = GetTime();
   std::bitset<kMaxBatchReadCount> answered;
   const absl::Status status = body.ok() ? DeliverResults(request, *body, answered) : body.status();
-  ++counters_.batch_count;
-  counters_.batch_latency_us += (now - request.start_time) / 1us;
+  counters_.RecordBatchLatency(now - request.start_time);
   {
     const std::unique_lock lock = LockWithSpinning(mutex_);
     selector_.FinishRequest(*request.node, request.is_overdue, status, now - request.start_time, now);

@@ -51,6 +51,7 @@ class BatchReader {
     // As of the latest attempt.
     std::shared_ptr<const PageTail> tail;
     const Node* asked_node = nullptr;
+    TimePoint queue_time;
   };
   struct Candidates {
     RoutePointer route;
