@@ -20,6 +20,7 @@ from .consistency import check_consistency
 from .history import History, Outcome, load_history, save_history
 from .restore_check import check_restores
 from .schedule import Shard
+from .sequence_check import check_sequence
 
 _MAX_EXAMPLES_PER_KIND = 5
 
@@ -80,6 +81,7 @@ def split_dsn(dsn: str) -> dict[str, str]:
 
 def report_verdict(history: History, figures: runs.Figures, label: str) -> bool:
     violations = history.violations + check_consistency(history) + check_availability(history) + check_restores(history)
+    violations += check_sequence(history)
     counts: Counter[str] = Counter()
     for violation in violations:
         counts[violation.kind] += 1
@@ -96,6 +98,7 @@ def report_verdict(history: History, figures: runs.Figures, label: str) -> bool:
                 ),
                 "bulk_reads": Counter(read.access_path for read in history.bulk_reads),
                 "conflicts": len(history.conflicts),
+                "sequence_draws": len(history.sequence_draws),
                 "reads": Counter("writer" if read.is_writer else "replica" for read in history.reads),
                 "errors": Counter(error.sqlstate for error in history.errors),
                 "longest_pause_s": measure_pauses(history),

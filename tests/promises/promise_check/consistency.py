@@ -10,9 +10,9 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Generic, TypeVar
 
-from .history import NO_TRANSACTION, STREAM_COUNT, Head, History, Outcome, Read, Transaction, Violation
+from .history import NO_TRANSACTION, STREAM_COUNT, Head, History, Outcome, Read, SequenceDraw, Transaction, Violation
 
-Event = TypeVar("Event", Read, Transaction)
+Event = TypeVar("Event", Read, SequenceDraw, Transaction)
 
 
 class RunningMaximum(Generic[Event]):

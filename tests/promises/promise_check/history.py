@@ -82,6 +82,16 @@ class Conflict(NamedTuple):
     transaction_id: int
 
 
+class SequenceDraw(NamedTuple):
+    """The values of the sequence that one transaction has returned to its client."""
+
+    server: str
+    invoked: float
+    completed: float
+    values: list[int]
+    is_committed: bool  # False if the outcome is unknown.
+
+
 class ServerError(NamedTuple):
     server: str
     time: float
@@ -127,6 +137,7 @@ class History:
     bulk_reads: list[BulkRead] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
     conflicts: list[Conflict] = field(default_factory=list)
+    sequence_draws: list[SequenceDraw] = field(default_factory=list)
     errors: list[ServerError] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
     full_disks: list[FullDisk] = field(default_factory=list)
@@ -161,6 +172,8 @@ def load_history(path: Path) -> History:
                     history.restores.append(Restore(**fields))
                 case "conflicts":
                     history.conflicts.append(Conflict(**fields))
+                case "sequence_draws":
+                    history.sequence_draws.append(SequenceDraw(**fields))
                 case "errors":
                     history.errors.append(ServerError(**fields))
                 case "expectations":

@@ -76,6 +76,7 @@ class Recorder:
         self.last_acknowledged: Transaction | None = None
         self.last_token: CommitToken | None = None
         self.last_started_id = NO_TRANSACTION
+        self.constraint_read_counts: Counter[str] = Counter()  # By access path, for the report.
         self._transaction_ids = itertools.count(NO_TRANSACTION + 1)
 
     def record_violation(self, promise: str, kind: str, detail: str) -> None:

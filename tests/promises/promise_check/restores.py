@@ -10,7 +10,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
-from . import bulk
+from . import bulk, constraints
 from .cluster import Cluster
 from .connection import Connection
 from .history import Restore
@@ -72,7 +72,8 @@ def record_restore(source: Cluster, recorder: Recorder, name: str, target_time: 
             # Its contents are as old as a replica's may be.
             connection.is_writer = False
             read = recorder.read_all_entries(connection)
-            if not read or not bulk.read_table(recorder, connection, hold_duration=0):
+            is_bulk_table_read = bulk.read_table(recorder, connection, hold_duration=0)
+            if not read or not is_bulk_table_read or not constraints.read_tables(recorder, connection):
                 raise CheckAborted(f"{name} cannot be read")
         recorder.history.reads.append(read)
         recorder.history.restores.append(Restore(name, target_time - time.time() + time.monotonic()))

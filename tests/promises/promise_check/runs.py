@@ -181,6 +181,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
     for description in cluster.unexpected_exits:
         workload.recorder.record_violation("process", "unexpected_exit", description)
     workload.recorder.history.violations += audits.check_logs(output_directory)
+    figures["constraint_reads"] = workload.recorder.constraint_read_counts
     return workload.recorder.history, figures | {"faults": dict(schedule.counts)}
 
 

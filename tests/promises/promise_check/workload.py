@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import NamedTuple, TypeVar
 
-from . import bulk, pipelines, statements
+from . import bulk, constraints, pipelines, statements
 from .connection import Connection
 from .history import BULK_STREAM, STREAM_COUNT, Outcome, Transaction
 from .recorder import CommitToken, Recorder, WriteStyle
@@ -79,8 +79,9 @@ class Workload:
                 reply = connection.execute(message)
             return None if reply.message else reply.results
 
+        schema = f"{statements.format_schema()}; {constraints.SCHEMA}"
         results = wait_until(
-            lambda: execute_on(None, f"BEGIN; {statements.format_schema()}; COMMIT; " "SELECT hexad_last_commit_lsn()"),
+            lambda: execute_on(None, f"BEGIN; {schema}; COMMIT; SELECT hexad_last_commit_lsn()"),
             self._final_timeout,
             "the tables are created",
         )
@@ -117,6 +118,12 @@ class Workload:
             self._start_client(server, self._observe_role, max_think_time=0.1, timeout=1)
         for max_think_time in (0.06, 0.06, 4.0):
             self._start_client(None, self._write_with_deferred_locks, max_think_time, timeout=10)
+        constraint_writer = constraints.ConstraintWriter(self.recorder)
+        for max_think_time in (0.03, 0.03, 0.03, 4.0):
+            self._start_client(None, constraint_writer.run_transaction, max_think_time, timeout=10)
+        self._start_client(None, functools.partial(constraints.rebuild_index, self.recorder), 3, timeout=10)
+        for server in self._dsns:
+            self._start_client(server, self._read_constraint_tables, max_think_time=4, timeout=15)
 
     def get_writer_name(self) -> str:
         """Returns the server that was last seen to be the writer. A proxy's session does not reveal its server."""
@@ -153,7 +160,8 @@ class Workload:
                 return False
             with closing(connection):
                 is_read = self.recorder.read_final_state(connection, token)
-                return is_read and bulk.read_table(self.recorder, connection, hold_duration=0)
+                is_read = is_read and bulk.read_table(self.recorder, connection, hold_duration=0)
+                return is_read and constraints.read_tables(self.recorder, connection)
 
         token = self.commit_transaction()
         for server in [*self._dsns, None]:
@@ -257,6 +265,9 @@ class Workload:
 
     def _read_bulk_table(self, connection: Connection, generator: random.Random) -> None:
         bulk.read_table(self.recorder, connection, generator.choice([0, generator.uniform(0, 2)]))
+
+    def _read_constraint_tables(self, connection: Connection, generator: random.Random) -> None:
+        constraints.read_tables(self.recorder, connection)
 
     def _read_heads(self, connection: Connection, generator: random.Random) -> None:
         self.recorder.read_heads(connection)
