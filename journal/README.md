@@ -337,7 +337,6 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A repaired page file kept its damaged index, and its copy failed at the next start](bugs/repaired_page_file_fails_at_restart.md)
 - [A restored cluster was refused, and nothing said what opens it](bugs/restored_backup_is_refused.md)
 - [After a gap in the backup, further gaps followed for as long as the load lasted](bugs/backup_gaps_repeat.md)
-- [With log nodes, a replica could read an outdated page after a failover](bugs/indexed_page_skips_data_chunks.md)
 - [With log nodes, a snapshot could lack records, and a restore had a wrong page](bugs/snapshot_lacks_records_below_readable_lsn.md)
 - [A second start retired a directory for WAL damage that the first had skipped](bugs/second_start_retires_disk_for_skipped_wal_damage.md)
 - [A returning node repeated its transfer for as long as the load lasted](bugs/trimmed_chunks_repeat_transfer.md)
@@ -347,6 +346,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Writer, replicas and the volume library
 
+- [With log nodes, a replica could read an outdated page after a failover](bugs/indexed_page_skips_data_chunks.md)
+- [A replica that cannot read etcd cannot read a new segment](bugs/replica_needs_etcd_for_new_segment.md)
 - [A recovery began to use a log segment that had no read quorum](bugs/log_segment_used_without_read_quorum.md)
 - [An etcd election restarted the writer's timeout](bugs/etcd_election_restarts_writer_timeout.md)
 - [With log nodes, a failover under load made every copy gossip](bugs/failover_causes_gossip_storm.md)

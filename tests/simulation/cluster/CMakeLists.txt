@@ -71,9 +71,6 @@ hexad_add_known_issues(simulated_cluster_test
   LogOnlyVotersDelayWriteRefusal RecoveryNeedsFiveRebootedCopies RecoveryNeedsSevenOfEightVoters
   PausedReplicaCannotReadDeliveredPosition VolumeGrowthWaitsForController
   RepairWaitsForDeclareLostAfterReboots RepairWaitsIfAllLogOnlyVotersLag
-  RestoredEtcdDelaysFailover
+  ReplicaNeedsEtcdToReadNewSegment RestoredEtcdDelaysFailover
   StallBlocksCommitsBeforeLogOnlyVotersJoin WriterReadNeedsQuorumRound WritesWaitForDeclareLostAfterReboots
   WritesWaitForTransferOfWholeSegment OverloadTimesOutEveryCommit)
-# With about one seed in eight, a commit still gets through.
-set_tests_properties(KnownIssue.OverloadTimesOutEveryCommit PROPERTIES
-  PASS_REGULAR_EXPRESSION "violated with (every seed|some seeds)")

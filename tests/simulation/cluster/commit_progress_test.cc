@@ -80,10 +80,13 @@ uint64_t CountOverloadsWithoutCommit(uint64_t seed_count, bool has_short_timeout
     // Writes are admitted until the oldest pending batch is 1 s old, which is twice `silence_timeout`.
     Sleep(5s);
     const uint64_t durable_lsn = fetch_durable_lsn();
-    const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
+    const WorkloadCounters& counters = scenario.GetCounters();
+    const WorkloadCounters initial_counters = counters;
     Sleep(30s);
     EXPECT_GT(fetch_durable_lsn(), durable_lsn);
-    violation_count += scenario.GetCounters().acknowledged_count == acknowledged_count;
+    // With about one seed in eight, a single commit still gets through.
+    violation_count += 10 * (counters.acknowledged_count - initial_counters.acknowledged_count) <=
+                       counters.unknown_count - initial_counters.unknown_count;
     limit_links(0);
   };
   RunScenario(configuration, script, seed_count);

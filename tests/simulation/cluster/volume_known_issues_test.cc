@@ -194,6 +194,31 @@ TEST(KnownIssueTest, DISABLED_VolumeGrowthWaitsForController) {
   });
 }
 
+// See journal/bugs/replica_needs_etcd_for_new_segment.md.
+TEST(KnownIssueTest, DISABLED_ReplicaNeedsEtcdToReadNewSegment) {
+  ExpectRequirement([](uint64_t seed, bool does_replica_miss_segment) {
+    return RunWithEngines(seed, CreateConfiguration(), {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
+      constexpr PageId kNewPage{1, 1};
+      SimulatedKeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore();
+      if (does_replica_miss_segment) etcd.BlockHost(engines[1].GetMachine());
+      engines[0].UseVolume([](volume::Volume& volume) { volume.RequestSegments(2); });
+      Sleep(5s);
+      for (SnapshotEngine& engine : engines) etcd.BlockHost(engine.GetMachine());
+      RedoTransaction transaction;
+      PageEngine::AddPage(kNewPage, "contents", transaction);
+      EXPECT_EQ(engines[0].Commit(transaction, 1s), absl::OkStatus());
+      const Lsn commit_lsn = engines[0].GetOldestSnapshot();
+      const auto page = std::make_unique<Page>();
+      absl::Status status;
+      engines[1].UseVolume([&](volume::Volume& volume) {
+        EXPECT_EQ(volume.WaitUntilDurable(commit_lsn, GetTime() + 1s), absl::OkStatus());
+        status = volume.ReadPage(kNewPage, commit_lsn, *page, GetTime() + 5s);
+      });
+      return status.ok();
+    });
+  });
+}
+
 // See journal/bugs/unannounced_segment_blocks_failover.md.
 TEST(VolumeGrowthTest, FailoverSucceedsIfControllersEndBeforeAnnouncingASegment) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
