@@ -279,6 +279,16 @@ TEST(StartRuleTest, MajorityStartsBesideOneVoterThatRepliesButHasStalled) {
   }
 }
 
+// A power loss has interrupted the first member's rejoin, after it had retired its log.
+TEST(StartRuleTest, InterruptedRejoinNeedsAllOtherLogs) {
+  for (const size_t running_count : {8, 9}) {
+    std::vector phases(running_count, State::WAITING);
+    phases.front() = State::LOST;
+    const std::vector<State> states = CreateStates(phases);
+    EXPECT_EQ(DecideStart({9, 3}, states, states.back()).action, running_count == 9 ? Action::kAdmit : Action::kWait);
+  }
+}
+
 TEST(StartRuleTest, MemberThatRepliesIsNotLost) {
   std::vector<State> states = CreateStates(std::vector(6, State::WAITING));
   for (const char* name : {"0", "1", "6"}) states[2].add_declared_lost(name);
