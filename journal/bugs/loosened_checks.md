@@ -20,6 +20,18 @@
 | `cases/core/large_commit_fails_above_stated_bandwidth` | b8464bb deleted it, and had no test for its own change | A commit of 16 MB at 10 Mbit/s for each node. That change has a `SlowLinkTest` scenario, and slower links an expected failure |
 | `cases/core/slow_source_delays_repair` | A repair of 30 s | The original 10 s. Repeating it showed [another bug](slow_source_delays_repair.md#a-new-copy-fetches-the-log-instead), so it is a known issue that shows only in a race |
 
+A later review found these:
+
+| Check | It tolerated | It now requires |
+|---|---|---|
+| The deliberate bugs `upgrade_without_pin` and `verify_on_restart` | 300 seeds detected neither, so CTest omitted them | That a scripted test detects each. Both tests existed |
+| The promise check | Any result from sequences, foreign keys and concurrent index builds | No repeated value, orphan row or wrong index |
+| `DurabilityChecker` | Any acknowledgement while etcd had no volume | A write quorum of the memberships that etcd last had |
+| `LearnerSpaceTest` | No rebalancing, and one seed. It failed on 7 of 12, because the nodes had not yet measured their shrunken disks | Six seeds, after that measurement. Rebalancing is off in one test, whose sizes assume two copies on each node |
+| `ScheduledFramesTest` | Any number of frames in the first second, and then 12 more or fewer in 20 intervals | At most one from each sender in each of the first two intervals, and then 6 more or fewer |
+| The catch-up on slow disks, and the small spool | One seed | Four, as when they were expected failures |
+| `KnownIssue.OverloadTimesOutEveryCommit` | A violation on some seeds | One on every seed: ten commits time out for each that is acknowledged |
+
 ## Errors in the simulator
 
 `ErrorChecker` has a condition for each SQLSTATE. Each random seed ends with 300 ms of load on the recovered cluster, in which no
@@ -31,7 +43,7 @@ fault counts as active. At all other times, and in scripted scenarios, one does.
 | 57014 | The statement's deadline has passed |
 | 57P03 | A fault is active, and the transaction began on a writer |
 | 58030 | A fault is active |
-| 72000 | A snapshot has expired during the transaction, or a fault is active and the server is not the current writer |
+| 72000 | A snapshot has expired during the transaction, which on the current writer must have lasted for the lowest age limit. Or an injected fault has collected a version, or a fault is active and the server is not the current writer |
 | 53100 | On a writer: a disk has had under two reserves free, or a fault is active and the volume has not grown within `commit_timeout` |
 | 53200 | A fault is active, and the transaction has lasted for a timeout |
 | 54000 | The page limit is below the transaction's bound |

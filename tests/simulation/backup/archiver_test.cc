@@ -20,8 +20,8 @@ class ArchiverTest : public testing::Test {
   }
 
   // Runs `script` once the backup has a restorable point.
-  void RunScript(const std::function<void()>& script) {
-    source.emplace(1, configuration, options, store);
+  void RunScript(const std::function<void()>& script, uint64_t seed = 1) {
+    source.emplace(seed, configuration, options, store);
     source->Run([&] {
       source->GetOperator().RequireCommit();
       source->RequireCurrentBackup();
@@ -154,15 +154,20 @@ TEST_F(ArchiverTest, WritesEarlyWhenTheSpoolFills) {
   });
 }
 
+// The parameter is the seed.
+class SeededArchiverTest : public ArchiverTest, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededArchiverTest, testing::Range<uint64_t>(1, 5));
+
 // The spool overflows again while the archiver waits for a standby to fill the gap.
-TEST_F(ArchiverTest, HealsAGapUnderLoadWithASmallSpool) {
+TEST_P(SeededArchiverTest, HealsAGapUnderLoadWithASmallSpool) {
   configuration = CreateSmallConfiguration();
   configuration.volume.replica_backlog_bytes = 32 << 10;
   options.spool_memory_bytes = 16 << 10;
   options.spool_disk_bytes = 32 << 10;
   options.takeover_timeout = 1s;
   options.max_filled_record_count = 0;
-  RunScript([&] {
+  const auto script = [&] {
     store.options.is_available = false;
     source->RunLoad(3s);
     store.options = {};
@@ -171,7 +176,8 @@ TEST_F(ArchiverTest, HealsAGapUnderLoadWithASmallSpool) {
     source->RunLoad(1s);
     EXPECT_EQ(source->GetProbeCount("backup.gap"), 1);
     EXPECT_TRUE(source->CheckRestore({.time_us = time_us}).ok());
-  });
+  };
+  RunScript(script, GetParam());
 }
 
 TEST_F(ArchiverTest, FillsTheGapOfAPowerLossFromTheNodes) {

@@ -58,12 +58,17 @@ void DurabilityChecker::TrackMarker(size_t client_index, std::string_view marker
   commits_[client_index] = {.marker = std::string(marker)};
 }
 
+metadata::VolumeView DurabilityChecker::ReadView() const {
+  metadata::VolumeView view = store_.ReadVolume(0, kNoDeadline).value();
+  if (!view.volume) return saved_view_;
+  return view;
+}
+
 absl::Status DurabilityChecker::CheckMarker(size_t client_index) {
   const TrackedCommit commit = std::move(commits_.extract(client_index).mapped());
   HEXAD_CHECK(commit.is_appended, "a commit's redo does not contain its marker");
-  const metadata::VolumeView view = store_.ReadVolume(0, kNoDeadline).value();
-  // etcd has lost its data.
-  if (!view.volume) return absl::OkStatus();
+  const metadata::VolumeView view = ReadView();
+  HEXAD_CHECK(view.volume.has_value(), "etcd has lost the volume without a call of SaveMemberships");
   if (view.log_membership && HasWriteQuorum(*view.log_membership, commit.nodes)) return absl::OkStatus();
   for (const SegmentId segment : commit.segments) {
     if (!HasWriteQuorum(view.memberships.at(segment), commit.nodes)) {

@@ -28,6 +28,9 @@ class DurabilityChecker {
   // Notes the segments to which the tracked markers are written.
   void RecordAppend(const RedoTransaction& transaction);
 
+  // Call before etcd loses its data. Until it has a volume again, commits are checked against its last memberships.
+  void SaveMemberships() { saved_view_ = ReadView(); }
+
   // Replaces the client's previous marker. Call before the commit.
   void TrackMarker(size_t client_index, std::string_view marker);
   // Stops tracking the marker. DataLoss unless, in the log segment or in each of its segments, the disks of four
@@ -43,8 +46,11 @@ class DurabilityChecker {
     std::set<std::string> nodes;
   };
 
+  [[nodiscard]] metadata::VolumeView ReadView() const;
+
   metadata::ClusterStore& store_;
   DistributionChecker distribution_checker_{store_};
+  metadata::VolumeView saved_view_;
   std::map<size_t, TrackedCommit> commits_;
 };
 

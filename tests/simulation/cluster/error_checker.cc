@@ -23,14 +23,14 @@ TransactionTrace ErrorChecker::BeginTrace(size_t server_index, bool is_writer) c
           .server_index = server_index,
           .began_on_writer = is_writer,
           .began_during_faults = are_faults_active_,
-          .expired_snapshot_count = CountExpiredSnapshots()};
+          .expired_snapshot_count = CountExpiredSnapshots(),
+          .collected_version_count = simulator_.GetProbeCount("fault.collected_version")};
 }
 
-// By the writer's age limit, by a node's disk quota, or by an injected fault.
+// By the writer's age limit, or by a node's disk quota.
 uint64_t ErrorChecker::CountExpiredSnapshots() const {
   return simulator_.GetProbeCount("volume.snapshot_expired") +
-         simulator_.GetProbeCount("storage.pinned_snapshot_expired") +
-         simulator_.GetProbeCount("fault.collected_version");
+         simulator_.GetProbeCount("storage.pinned_snapshot_expired");
 }
 
 bool ErrorChecker::IsRecordedWriter(size_t server_index) const {
@@ -59,9 +59,12 @@ bool ErrorChecker::IsExpected(const engine::Error& error, const TransactionTrace
   if (state == sql_state::kCannotConnectNow) return has_fault && trace.began_on_writer;
   if (state == sql_state::kIoError) return has_fault;
   if (state == sql_state::kSnapshotTooOld) {
+    if (simulator_.GetProbeCount("fault.collected_version") > trace.collected_version_count) return true;
+    const bool has_expiry = CountExpiredSnapshots() > trace.expired_snapshot_count;
     // A writer holds no snapshot of its predecessor, or of a replica that it cannot reach.
-    return CountExpiredSnapshots() > trace.expired_snapshot_count ||
-           (has_fault && !(trace.began_on_writer && IsRecordedWriter(trace.server_index)));
+    if (!trace.began_on_writer || !IsRecordedWriter(trace.server_index)) return has_expiry || has_fault;
+    // No younger snapshot is pinned or expires (docs/protocol.md). A replica's is older than its transaction.
+    return has_expiry && duration >= std::min<Duration>(configuration_.volume.max_snapshot_age / 32, 2s);
   }
   if (state == sql_state::kDiskFull) {
     return trace.began_on_writer &&

@@ -18,6 +18,7 @@ struct TransactionTrace {
   bool began_on_writer = false;
   bool began_during_faults = false;
   uint64_t expired_snapshot_count = 0;
+  uint64_t collected_version_count = 0;
 
   TimePoint statement_deadline = kNoDeadline;
   // Set once the transaction waits for its output barrier.

@@ -80,13 +80,18 @@ INSTANTIATE_TEST_SUITE_P(UsesDistributors, ScheduledFramesTest, testing::Bool())
 TEST_P(ScheduledFramesTest, NodeGetsOneFrameInEachInterval) {
   RunTest(3, [&] {
     constexpr int kIntervalCount = 20;
+    const auto count_frames_under_load = [&](int interval_count) {
+      const uint64_t frame_count = CountDataFrames();
+      for (const TimePoint end_time = GetTime() + interval_count * kInterval; GetTime() < end_time; Sleep(5ms)) {
+        CommitPages(1, 10);
+      }
+      return CountDataFrames() - frame_count;
+    };
     // Until it has confirmed its subscription, a node gets frames from both senders.
-    for (const TimePoint end_time = GetTime() + 1s; GetTime() < end_time; Sleep(5ms)) CommitPages(1, 10);
-    const uint64_t frame_count = CountDataFrames();
-    for (const TimePoint end_time = GetTime() + kIntervalCount * kInterval; GetTime() < end_time; Sleep(5ms)) {
-      CommitPages(1, 10);
-    }
-    EXPECT_NEAR(CountDataFrames() - frame_count, kIntervalCount * kNodeCount, 2 * kNodeCount);
+    constexpr int kInitialIntervalCount = 2;
+    const int sender_count = GetParam() ? 2 : 1;
+    EXPECT_LE(count_frames_under_load(kInitialIntervalCount), (sender_count * kInitialIntervalCount + 1) * kNodeCount);
+    EXPECT_NEAR(count_frames_under_load(kIntervalCount), kIntervalCount * kNodeCount, kNodeCount);
     EXPECT_EQ(scenario_->GetSimulator().GetProbeCount("volume.resend"), 0);
     const Lsn commit_lsn = writer_->GetOldestSnapshot();
     Sleep(scenario_->GetConfiguration().volume.mark_interval + kInterval + 20ms);

@@ -19,19 +19,19 @@ constexpr uint64_t kCopyBytes = kPageCount * kContentBytes;
 // Enough for the start of a move, but not for a copy.
 constexpr uint64_t kInsufficientBytes = kReserveBytes * 17 / 8;
 
-// Each site has three nodes, and each node two copies of incompressible pages.
-class LearnerSpaceTest : public testing::Test {
+// Each site has three nodes, and each node two copies of incompressible pages. The parameter is the seed.
+class LearnerSpaceTest : public testing::TestWithParam<uint64_t> {
  protected:
-  void RunTest(const std::function<void()>& body, uint64_t seed = 1) {
+  void RunTest(const std::function<void()>& body) {
     ClusterConfiguration configuration = CreateSmallConfiguration();
     configuration.server_count = 0;
     configuration.node_counts.fill(3);
     configuration.controller.initial_segment_count = kSegmentCount;
     configuration.controller.pages_per_segment = 512;
-    // SetAvailableBytes lowers capacities. Rebalancing would then change the numbers of copies that the tests assume.
-    configuration.controller.repair.rebalance_tolerance = std::numeric_limits<double>::infinity();
+    if (!is_rebalancing_enabled_)
+      configuration.controller.repair.rebalance_tolerance = std::numeric_limits<double>::infinity();
     configuration.storage.disk_reserve_bytes = kReserveBytes;
-    cluster_.emplace(seed, configuration);
+    cluster_.emplace(GetParam(), configuration);
     operator_.emplace(*cluster_);
     cluster_->GetSimulator().RunFiber([&](Environment&) {
       engine_.emplace(*cluster_, "engine", "a");
@@ -63,7 +63,8 @@ class LearnerSpaceTest : public testing::Test {
       for (Machine* node : targets_) {
         node->GetDisk().GetOptions().capacity_bytes = node->GetDisk().GetUsedBytes() + available_bytes;
       }
-      Sleep(500ms);
+      // An idle node samples its disk every 2.1 s.
+      Sleep(2200ms);
     }
   }
 
@@ -107,6 +108,7 @@ class LearnerSpaceTest : public testing::Test {
     ASSERT_TRUE(WaitUntil([&] { return CountLearners() == 2; }, 10s));
   }
 
+  bool is_rebalancing_enabled_ = true;
   std::optional<SimulatedCluster> cluster_;
   std::optional<ClusterOperator> operator_;
   std::optional<PageEngine> engine_;
@@ -116,7 +118,9 @@ class LearnerSpaceTest : public testing::Test {
   Machines targets_;
 };
 
-TEST_F(LearnerSpaceTest, RepairWaitsForSpace) {
+INSTANTIATE_TEST_SUITE_P(Seeds, LearnerSpaceTest, testing::Range<uint64_t>(1, 7));
+
+TEST_P(LearnerSpaceTest, RepairWaitsForSpace) {
   RunTest([&] {
     SetAvailableBytes(kInsufficientBytes);
     source_->CutPower();
@@ -124,7 +128,7 @@ TEST_F(LearnerSpaceTest, RepairWaitsForSpace) {
   });
 }
 
-TEST_F(LearnerSpaceTest, DrainWaitsForSpace) {
+TEST_P(LearnerSpaceTest, DrainWaitsForSpace) {
   RunTest([&] {
     SetAvailableBytes(kInsufficientBytes);
     ASSERT_EQ(cluster_->GetStore().SetNodeDraining(source_->name, true, kNoDeadline), absl::OkStatus());
@@ -132,8 +136,7 @@ TEST_F(LearnerSpaceTest, DrainWaitsForSpace) {
   });
 }
 
-// The parameter is the seed.
-class SeededLearnerSpaceTest : public LearnerSpaceTest, public testing::WithParamInterface<uint64_t> {};
+using SeededLearnerSpaceTest = LearnerSpaceTest;
 
 INSTANTIATE_TEST_SUITE_P(Seed, SeededLearnerSpaceTest, testing::Range<uint64_t>(1, 17));
 
@@ -155,10 +158,10 @@ TEST_P(SeededLearnerSpaceTest, CopyReplacementWithoutSpaceIsRefused) {
     SetAvailableBytes(kCopyBytes + 2 * kReserveBytes);
     EXPECT_TRUE(WaitUntil([&] { return operator_->ReplaceCopy(segment, source_->name).ok(); }, 5s));
   };
-  RunTest(request_replacements, GetParam());
+  RunTest(request_replacements);
 }
 
-TEST_F(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
+TEST_P(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
   RunTest([&] {
     StartBlockedRepair();
     SetAvailableBytes(kInsufficientBytes);
@@ -167,7 +170,7 @@ TEST_F(LearnerSpaceTest, LearnerIsDroppedIfSpaceShrinksDuringItsTransfer) {
   });
 }
 
-TEST_F(LearnerSpaceTest, LearnerTakesNoReserveWithoutController) {
+TEST_P(LearnerSpaceTest, LearnerTakesNoReserveWithoutController) {
   RunTest([&] {
     StartBlockedRepair();
     SetAvailableBytes(kInsufficientBytes);
@@ -177,7 +180,9 @@ TEST_F(LearnerSpaceTest, LearnerTakesNoReserveWithoutController) {
   });
 }
 
-TEST_F(LearnerSpaceTest, SegmentWithoutWriteQuorumIsRepairedCloseToTheReserve) {
+TEST_P(LearnerSpaceTest, SegmentWithoutWriteQuorumIsRepairedCloseToTheReserve) {
+  // After SetAvailableBytes it would move a third copy to the source, and each target has the space for only one.
+  is_rebalancing_enabled_ = false;
   RunTest([&] {
     SetAvailableBytes(kCopyBytes + kReserveBytes * 19 / 16);
     source_->CutPower();

@@ -19,9 +19,12 @@ set_target_properties(hexad_mutations PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
 add_executable(mutated_simulate $<TARGET_OBJECTS:hexad_simulate>)
 target_link_libraries(mutated_simulate PRIVATE ${HEXAD_MIMALLOC} hexad_mutations)
-add_executable(mutated_cluster_test $<TARGET_OBJECTS:simulated_cluster_test>)
-get_target_property(test_libraries simulated_cluster_test LINK_LIBRARIES)
-target_link_libraries(mutated_cluster_test PRIVATE hexad_mutations ${test_libraries})
+function(hexad_add_mutated_test name original_test)
+  add_executable(${name} $<TARGET_OBJECTS:${original_test}>)
+  target_link_libraries(${name} PRIVATE hexad_mutations $<TARGET_PROPERTY:${original_test},LINK_LIBRARIES>)
+endfunction()
+hexad_add_mutated_test(mutated_cluster_test simulated_cluster_test)
+hexad_add_mutated_test(mutated_engine_test engine_test)
 
 add_test(NAME Simulation.DeliberateBugsAreDetected
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --build-directory ${PROJECT_BINARY_DIR} --quick --jobs 2)

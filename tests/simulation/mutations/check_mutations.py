@@ -34,7 +34,7 @@ def find_failure(name: str, arguments: argparse.Namespace) -> str | None:
         return match[0] if match and result.returncode != 0 else None
 
     if "test_filter" in bug:
-        return search_output("", "mutated_cluster_test", f"--gtest_filter={bug['test_filter']}")
+        return search_output("", bug.get("program", "mutated_cluster_test"), f"--gtest_filter={bug['test_filter']}")
     for seed in range(1, arguments.seeds + 1):
         if failure := search_output(r"seed \d+ failed: ", "mutated_simulate", f"--seed={seed}"):
             return failure

@@ -25,6 +25,7 @@ void RebuildOperator::StopEtcd() {
 void RebuildOperator::StartEmptyEtcd() {
   spdlog::warn("starting an empty etcd");
   SimulatedKeyValueStore& store = cluster_.GetSimulator().GetKeyValueStore();
+  cluster_.GetWorkload().GetDurabilityChecker().SaveMemberships();
   store.RestoreSnapshot({.revision = 1});
   for (const Machine* machine : cluster_.GetMachines()) store.UnblockHost(*machine);
 }

@@ -159,6 +159,7 @@ TEST_P(RebuildTest, NodesThatAwaitItResumeIfEtcdReturns) {
   RunScript([](Scenario& scenario, RebuildOperator&) {
     SimulatedKeyValueStore& store = scenario.GetSimulator().GetKeyValueStore();
     const SimulatedKeyValueStore::Snapshot etcd = store.TakeSnapshot();
+    scenario.GetWorkload().GetDurabilityChecker().SaveMemberships();
     store.RestoreSnapshot({.revision = 1});
     for (Machine* node : scenario.GetNodes()) node->Restart();
     scenario.ExpectNoCommit(2s);

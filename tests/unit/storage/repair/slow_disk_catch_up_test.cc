@@ -4,9 +4,14 @@
 namespace hexad::storage {
 namespace {
 
-TEST(SlowDiskCatchUpTest, EndsWithinTwoMinutesUnderLoad) {
+// The parameter is the seed.
+using SlowDiskCatchUpTest = testing::TestWithParam<uint64_t>;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowDiskCatchUpTest, testing::Range<uint64_t>(1, 5));
+
+TEST_P(SlowDiskCatchUpTest, EndsWithinTwoMinutesUnderLoad) {
   const NodeList live_nodes = {1, 2, 3, 4, 5};
-  TestCluster cluster;
+  TestCluster cluster(GetParam());
   cluster.GetOptions().retained_wal_bytes = StorageOptions().retained_wal_bytes;
   cluster.GetOptions().max_fetch_chunk_count = StorageOptions().max_fetch_chunk_count;
   bool has_caught_up = false;
