@@ -59,6 +59,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Safety review of replication](decisions/safety_review.md)
 - [From 12 to 600 storage nodes](decisions/scale.md)
 - [Session loops and the kernel's scheduler](decisions/session_loops.md)
+- [Cold sessions](decisions/cold_sessions.md)
 - [The session proxy](decisions/session_proxy.md)
 - [The simulator](decisions/simulator.md)
 - [A site down while nodes stall](decisions/site_outage.md)

@@ -23,5 +23,6 @@ if(NOT HEXAD_SANITIZER)
   # First, so that its malloc and operator new take precedence. Sanitizers need their own allocator.
   find_library(HEXAD_MIMALLOC mimalloc REQUIRED)
   target_link_libraries(hexad PRIVATE ${HEXAD_MIMALLOC})
+  set_source_files_properties(daemon_commands.cc PROPERTIES COMPILE_DEFINITIONS HEXAD_HAS_MIMALLOC)
 endif()
 target_link_libraries(hexad PRIVATE hexad_cli)

@@ -1,11 +1,29 @@
+#ifdef HEXAD_HAS_MIMALLOC
+#include <mimalloc.h>
+#endif
+
 #include <memory>
 
 #include "cli/commands.h"
 #include "daemon/daemon.h"
+#include "runtime/heap_arena.h"
 #include "runtime/system_environment.h"
 
 namespace hexad::cli {
 namespace {
+
+// mimalloc's own option for large pages would never return them to the kernel.
+void UseHeapArena() {
+#ifdef HEXAD_HAS_MIMALLOC
+  // The largest segment of any mimalloc 2.
+  constexpr size_t kSegmentBytes = size_t{64} << 20;
+  const std::span<char> arena = MapHeapArena(kSegmentBytes);
+  if (arena.empty()) return;
+  // Declared as uncommitted, because mimalloc releases the free parts only of such an arena.
+  mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/false, /*is_large=*/false, /*is_zero=*/true,
+                      /*numa_node=*/-1);
+#endif
+}
 
 void AddDaemonCommand(CLI::App& app, ProcessKind kind, const std::string& description) {
   const auto directory = std::make_shared<std::string>();
@@ -13,6 +31,7 @@ void AddDaemonCommand(CLI::App& app, ProcessKind kind, const std::string& descri
       ->group("Processes")
       ->callback([kind, directory] {
         EnableAutomaticRestart();
+        if (kind == ProcessKind::kServer || kind == ProcessKind::kProxy) UseHeapArena();
         RunDaemon(kind, {std::filesystem::absolute(*directory)});
       })
       ->add_option("--dir", *directory, "The process's directory, written by `hexad init`")

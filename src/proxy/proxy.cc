@@ -10,6 +10,7 @@
 #include "proxy/router.h"
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
+#include "runtime/heap_arena.h"
 #include "runtime/probe.h"
 #include "server/connection_limits.h"
 #include "server/message_writer.h"
@@ -59,7 +60,7 @@ class Proxy::Service {
   // A client's connection and its slots. It belongs to the proxy's loop, and then to that of its link.
   struct Client {
     Client(Service& owner, std::unique_ptr<Stream> accepted) : service(owner), stream(std::move(accepted)) {
-      ++service.connection_count_;
+      AdaptHeapToConnectionCount(++service.connection_count_);
     }
     ~Client() {
       stream.reset();

@@ -12,6 +12,7 @@ hexad_add_library(runtime
     fiber.cc
     fiber_context.cc
     fiber_stack.cc
+    heap_arena.cc
     http.cc
     huge_pages.cc
     metrics.cc

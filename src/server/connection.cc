@@ -6,6 +6,7 @@
 
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
+#include "runtime/heap_arena.h"
 
 namespace hexad::server {
 namespace {
@@ -29,6 +30,7 @@ void ConnectionRegistry::Add(CancelKey key, const Login& login, const std::share
     throw engine::Error(sql_state::kTooManyConnections, "too many clients already: {}", limits_.cause);
   }
   entries_.emplace(key.session_id, Entry{key.secret, login.user, login.user_id, connection});
+  AdaptHeapToConnectionCount(entries_.size());
 }
 
 void ConnectionRegistry::Remove(engine::SessionId session_id) {
