@@ -15,6 +15,7 @@ hexad_add_library(runtime
     heap_arena.cc
     http.cc
     huge_pages.cc
+    latency_histogram.cc
     metrics.cc
     polling_hints.cc
     stack_switch.cc

@@ -3,7 +3,10 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <limits>
 #include <utility>
+
+#include "runtime/latency_histogram.h"
 
 namespace hexad {
 namespace {
@@ -17,6 +20,19 @@ class FamilySink final : public MetricSink {
 
   void AddGauge(std::string_view name, std::string_view help, double value, const Labels& labels) override {
     AddSample(name, help, prometheus::MetricType::Gauge, labels).gauge.value = value;
+  }
+
+  void AddHistogram(std::string_view name, std::string_view help, const LatencyHistogram& histogram,
+                    const Labels& labels) override {
+    auto& sample = AddSample(name, help, prometheus::MetricType::Histogram, labels).histogram;
+    for (size_t index = 0; index < LatencyHistogram::kBucketCount; ++index) {
+      sample.sample_count += histogram.GetCount(index);
+      sample.bucket.push_back(
+          {sample.sample_count, index + 1 == LatencyHistogram::kBucketCount
+                                    ? std::numeric_limits<double>::infinity()
+                                    : std::chrono::duration<double>(LatencyHistogram::GetUpperBound(index)).count()});
+    }
+    sample.sample_sum = histogram.GetSumSeconds();
   }
 
   std::vector<prometheus::MetricFamily> TakeFamilies() {

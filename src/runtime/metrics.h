@@ -9,6 +9,8 @@
 
 namespace hexad {
 
+class LatencyHistogram;
+
 // Receives the current value of each metric during one scrape.
 class MetricSink {
  public:
@@ -17,6 +19,9 @@ class MetricSink {
   virtual ~MetricSink() = default;
   virtual void AddCounter(std::string_view name, std::string_view help, double value, const Labels& labels = {}) = 0;
   virtual void AddGauge(std::string_view name, std::string_view help, double value, const Labels& labels = {}) = 0;
+  // In seconds.
+  virtual void AddHistogram(std::string_view name, std::string_view help, const LatencyHistogram& histogram,
+                            const Labels& labels = {}) = 0;
 };
 
 // Components count in their own variables, and read them only when scraped. Thread-safe.

@@ -111,6 +111,8 @@ class StorageNode::Components {
     const Backlog& backlog = materializer_.GetBacklog();
     sink.AddCounter("hexad_storage_records_total", "Redo records logged.", store_->GetChunkLog().GetRecordCount());
     sink.AddCounter("hexad_storage_wal_syncs_total", "Durable WAL writes.", wal.GetSyncCount());
+    sink.AddHistogram("hexad_storage_append_seconds", "From the receipt of the writer's redo until it is synced.",
+                      store_->GetAppendLatencies());
     sink.AddCounter("hexad_storage_page_reads_total", "Page read requests.", volume_service_.GetPageReadCount());
     sink.AddCounter("hexad_storage_read_batches_total", "Messages of batched reads that have been answered.",
                     volume_service_.GetReadBatchCount());

@@ -24,6 +24,9 @@ struct Batch {
   bool ends_transaction = false;
   // When its first record was appended.
   TimePoint append_time;
+  // These two only on the writer that sealed it.
+  TimePoint seal_time;
+  size_t transaction_count = 0;
   // What it counts for in RedoBuffer's limit.
   size_t record_bytes = 0;
   // Replicas get all of it, and so also the seal time that follows the chunks (protocol/seal_time.h).

@@ -77,6 +77,7 @@ class ClusterVolume final : public Volume {
     state_.environment.GetMetrics().AddCollector([this](MetricSink& sink) {
       ExportMetrics(GetStatus(), sink);
       ExportMetrics(read_counters_, sink);
+      if (FindLogWriter() != nullptr) ExportMetrics(state_.commit_latencies, sink);
       // No writer reports the lag of such a replica, which still serves reads.
       if (const std::optional<Duration> duration = follower_->GetDetachedDuration()) {
         ExportReplicaLag(state_.options.name, std::chrono::duration<double>(*duration).count(), sink);

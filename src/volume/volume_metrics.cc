@@ -32,6 +32,27 @@ void ExportMetrics(const pb::ServerStatus& status, MetricSink& sink) {
   }
 }
 
+void ExportMetrics(const CommitLatencies& latencies, MetricSink& sink) {
+  const auto add_phase = [&sink](const std::string& phase, const LatencyHistogram& histogram) {
+    sink.AddHistogram("hexad_commit_phase_seconds",
+                      "batch: append to seal. quorum, first_acknowledgement, last_acknowledgement: from the seal. "
+                      "release: quorum until the session runs.",
+                      histogram, {{"phase", phase}});
+  };
+  add_phase("batch", latencies.batch);
+  add_phase("first_acknowledgement", latencies.first_acknowledgement);
+  add_phase("quorum", latencies.quorum);
+  add_phase("last_acknowledgement", latencies.last_acknowledgement);
+  add_phase("release", latencies.release);
+  const auto add_point = [&sink](const std::string& point, const LatencyHistogram& histogram) {
+    sink.AddHistogram("hexad_distribution_seconds",
+                      "From a distribution batch's first append until the readable LSN or VDL (durable) covers it.",
+                      histogram, {{"point", point}});
+  };
+  add_point("readable", latencies.readable);
+  add_point("durable", latencies.distributed);
+}
+
 void ExportReplicaLag(const std::string& replica_name, double lag_seconds, MetricSink& sink) {
   sink.AddGauge("hexad_replica_lag_seconds",
                 "From the writer, a replica's lag (p99 of the last second). From a replica, its time without a writer.",

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "volume/commit_latencies.h"
 #include "volume/metadata_poller.h"
 #include "volume/segment_positions.h"
 #include "volume/tail_index.h"
@@ -19,8 +20,9 @@ struct VolumeState {
   const VolumeOptions options;
   Topology topology;
   MetadataPoller metadata;
+  CommitLatencies commit_latencies{};
   // The end of the last committed transaction on the writer, and the applied position on a replica.
-  LsnWatermark commit_lsn;
+  LsnWatermark commit_lsn{&commit_latencies.release};
   SegmentPositions segment_positions;
   TailIndex tail_index{segment_positions};
   // Only a writer uses it. It exists from the start, so that a promotion needs no new thread.

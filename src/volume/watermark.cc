@@ -35,21 +35,23 @@ void Watermark::WakeWaiters(std::unique_lock<std::mutex> lock, uint64_t last_val
   for (auto waiter = waiters_.begin(); waiter != end; ++waiter) waiters.push_back(waiter->second);
   waiters_.erase(waiters_.begin(), end);
   lock.unlock();
+  if (waiters.empty()) return;
+  const TimePoint now = GetTime();
   if (waiters.size() < kMinGroupedWaiterCount) {
-    for (const Waiter& waiter : waiters) waiter.event->Notify();
+    for (const Waiter& waiter : waiters) waiter.wakeup->Notify(now);
     return;
   }
   // Each event is on a stack that no processor has cached. Its own loop takes those misses, overlapped, and only once.
-  absl::InlinedVector<std::pair<EventLoop*, std::vector<Event*>>, 16> groups;
+  absl::InlinedVector<std::pair<EventLoop*, std::vector<Wakeup*>>, 16> groups;
   for (const Waiter& waiter : waiters) {
     auto* group = std::ranges::find(groups, waiter.loop, [](const auto& entry) { return entry.first; });
-    if (group == groups.end()) group = &groups.emplace_back(waiter.loop, std::vector<Event*>());
-    group->second.push_back(waiter.event);
+    if (group == groups.end()) group = &groups.emplace_back(waiter.loop, std::vector<Wakeup*>());
+    group->second.push_back(waiter.wakeup);
   }
-  for (auto& [loop, events] : groups) {
-    loop->Post([events = std::move(events)] {
-      for (const Event* event : events) PrefetchLineToWrite(event);
-      for (Event* event : events) event->Notify();
+  for (auto& [loop, wakeups] : groups) {
+    loop->Post([now, wakeups = std::move(wakeups)] {
+      for (const Wakeup* wakeup : wakeups) PrefetchLineToWrite(wakeup);
+      for (Wakeup* wakeup : wakeups) wakeup->Notify(now);
     });
   }
 }
@@ -59,21 +61,22 @@ absl::Status Watermark::WaitFor(uint64_t value, TimePoint deadline) {
   std::unique_lock lock(mutex_);
   if (!is_aborted_ && GetValue() < value) {
     HEXAD_RETURN_IF_ERROR(CheckCanSuspend());
-    Event event;
-    waiters_.emplace(value, Waiter{EventLoop::GetCurrent(), &event});
+    Wakeup wakeup;
+    waiters_.emplace(value, Waiter{EventLoop::GetCurrent(), &wakeup});
     lock.unlock();
-    if (!event.Wait(deadline)) {
+    if (!wakeup.event.Wait(deadline)) {
       lock.lock();
       const auto [begin, end] = waiters_.equal_range(value);
-      const auto waiter = std::find_if(begin, end, [&](const auto& entry) { return entry.second.event == &event; });
+      const auto waiter = std::find_if(begin, end, [&](const auto& entry) { return entry.second.wakeup == &wakeup; });
       if (waiter != end) {
         waiters_.erase(waiter);
         return absl::DeadlineExceededError("");
       }
       // WakeWaiters has taken the event, which must outlive its notification.
       lock.unlock();
-      event.Wait();
+      wakeup.event.Wait();
     }
+    if (wake_latencies_ != nullptr) wake_latencies_->RecordLatency(GetTime() - wakeup.raise_time);
   }
   return GetValue() >= value ? absl::OkStatus() : absl::AbortedError("this server is no longer the writer");
 }

@@ -8,6 +8,7 @@
 #include "absl/status/status.h"
 #include "protocol/lsn.h"
 #include "runtime/event_loop.h"
+#include "runtime/latency_histogram.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::volume {
@@ -15,6 +16,9 @@ namespace hexad::volume {
 // A number that only rises, and that fibers can wait for. Thread-safe.
 class Watermark {
  public:
+  // `wake_latencies` may be null. It gets the time from each Raise until each of its waiters runs.
+  explicit Watermark(LatencyHistogram* wake_latencies = nullptr) : wake_latencies_(wake_latencies) {}
+
   [[nodiscard]] uint64_t GetValue() const { return value_.load(std::memory_order_acquire); }
 
   // Does nothing if `value` is not higher, or after Abort.
@@ -27,9 +31,18 @@ class Watermark {
   absl::Status WaitFor(uint64_t value, TimePoint deadline);
 
  private:
+  struct Wakeup {
+    void Notify(TimePoint time) {
+      raise_time = time;
+      event.Notify();
+    }
+
+    TimePoint raise_time;
+    Event event;
+  };
   struct Waiter {
     EventLoop* loop;
-    Event* event;
+    Wakeup* wakeup;
   };
 
   void WakeWaiters(std::unique_lock<std::mutex> lock, uint64_t last_value);
@@ -38,11 +51,14 @@ class Watermark {
   alignas(64) std::mutex mutex_;
   absl::btree_multimap<uint64_t, Waiter> waiters_;
   bool is_aborted_ = false;
+  LatencyHistogram* const wake_latencies_;
 };
 
 // The same for an LSN.
 class LsnWatermark {
  public:
+  explicit LsnWatermark(LatencyHistogram* wake_latencies = nullptr) : watermark_(wake_latencies) {}
+
   [[nodiscard]] Lsn GetLsn() const { return Lsn::FromValue(watermark_.GetValue()); }
   void Raise(Lsn lsn) { watermark_.Raise(lsn.GetValue()); }
   void Abort() { watermark_.Abort(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/latency_histogram.h"
 #include "storage/copy/manifest_store.h"
 #include "storage/copy/run_marker.h"
 
@@ -49,6 +50,8 @@ class CopyStore : public CopySet {
   [[nodiscard]] ChunkLog& GetChunkLog() { return chunk_log_; }
   [[nodiscard]] ManifestStore& GetManifests() { return manifests_; }
   [[nodiscard]] RunMarker& GetRunMarker() { return run_marker_; }
+  // From the receipt of a writer's frame until the WAL is durable up to it.
+  [[nodiscard]] LatencyHistogram& GetAppendLatencies() { return append_latencies_; }
 
  private:
   absl::Status ReplayEntry(const WalEntry& entry);
@@ -61,6 +64,7 @@ class CopyStore : public CopySet {
   ChunkLog chunk_log_;
   ManifestStore manifests_;
   RunMarker run_marker_{GetEnvironment().GetBootMemory()};
+  LatencyHistogram append_latencies_;
 };
 
 }  // namespace hexad::storage

@@ -102,7 +102,7 @@ absl::Status AppendReceiver::WaitForFrame() {
     const TimePoint now = GetTime();
     report_time = std::min(report_time, now + kArrivalReportPeriod);
     // A node whose disk is stalled must stay silent (I12).
-    if (now < report_time || !frame_positions_.empty()) continue;
+    if (now < report_time || !pending_frames_.empty()) continue;
     report_time = now + kArrivalReportPeriod;
     is_frame_arriving_ = true;
     store_.NotifyChange();
@@ -111,12 +111,15 @@ absl::Status AppendReceiver::WaitForFrame() {
 }
 
 absl::Status AppendReceiver::ProcessFrame(std::string_view payload) {
+  const Wal& wal = store_.GetWal();
+  const TimePoint receive_time = GetTime();
+  const WalPosition old_position = wal.GetAppendPosition();
   HEXAD_RETURN_IF_ERROR(ConsumeControlHeader(payload)        ? ProcessTargets(payload)
                         : ConsumeDistributionHeader(payload) ? ProcessDistributionControl(payload)
                                                              : ProcessChunks(payload));
-  const Wal& wal = store_.GetWal();
-  frame_positions_.push_back(wal.GetAppendPosition());
-  if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
+  const WalPosition position = wal.GetAppendPosition();
+  pending_frames_.push_back({position, position == old_position ? std::nullopt : std::optional(receive_time)});
+  if (position == wal.GetDurablePosition()) store_.NotifyChange();
   return absl::OkStatus();
 }
 
@@ -194,8 +197,11 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   if (reply.epoch() != epoch_) return true;
 
   const uint64_t old_frame_count = frame_count_;
-  while (!frame_positions_.empty() && frame_positions_.front() <= store_.GetWal().GetDurablePosition()) {
-    frame_positions_.pop_front();
+  while (!pending_frames_.empty() && pending_frames_.front().position <= store_.GetWal().GetDurablePosition()) {
+    if (const std::optional<TimePoint> receive_time = pending_frames_.front().receive_time) {
+      store_.GetAppendLatencies().RecordLatency(GetTime() - *receive_time);
+    }
+    pending_frames_.pop_front();
     ++frame_count_;
   }
   reply.set_frame_count(frame_count_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "rpc/channel.h"
@@ -29,6 +30,13 @@ class AppendReceiver {
     pb::CopyState state = pb::COPY_FILLING;
   };
 
+  struct PendingFrame {
+    // The WAL position that must be durable before it is counted.
+    WalPosition position;
+    // Only if it has added to the WAL.
+    std::optional<TimePoint> receive_time;
+  };
+
   absl::Status ReceiveFrames();
   // Suspends until a whole frame is buffered, and meanwhile has its arrival reported.
   absl::Status WaitForFrame();
@@ -55,8 +63,7 @@ class AppendReceiver {
 
   Epoch epoch_ = 0;
   bool is_receiving_ = true;
-  // For each frame that is not yet counted, the WAL position that must be durable first.
-  std::deque<WalPosition> frame_positions_;
+  std::deque<PendingFrame> pending_frames_;
   uint64_t frame_count_ = 0;
   // For the next reply.
   bool is_frame_arriving_ = false;

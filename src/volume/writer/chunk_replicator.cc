@@ -47,6 +47,7 @@ void ChunkReplicator::HandleReply(const Node& node, const pb::AppendReply& reply
   if (reply.copies().empty()) return;
   std::unique_lock lock = LockWithSpinning(mutex_);
   const bool is_topology_current = tracker_.RecordReply(node, reply);
+  HandleAcknowledgement();
   AdvanceBatches(std::move(lock));
   if (!is_topology_current) context_.state.metadata.RequestRefresh();
 }

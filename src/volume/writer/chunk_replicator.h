@@ -82,6 +82,8 @@ class ChunkReplicator : protected AppendStream::Owner {
   void AdoptRoute(const RoutePointer& route);
   // Passes on the batches that have become readable or complete.
   void AdvanceBatches(std::unique_lock<std::mutex> lock);
+  // Called once `tracker_` has counted a reply.
+  virtual void HandleAcknowledgement() {}
 
   const Context& context_;
   alignas(64) mutable std::mutex mutex_;

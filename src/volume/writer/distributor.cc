@@ -82,6 +82,7 @@ void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>
 }
 
 void Distributor::HandleReadableBatch(const Batch& batch) {
+  state_.commit_latencies.readable.RecordLatency(GetTime() - batch.append_time);
   for (const ChunkRange& chunk : batch.chunks) unfinished_positions_.push_back({chunk.segment, batch.end});
   if (batch.ends_transaction) {
     state_.segment_positions.RaisePositions(unfinished_positions_);
@@ -93,6 +94,7 @@ void Distributor::HandleReadableBatch(const Batch& batch) {
 }
 
 void Distributor::HandleCompleteBatch(const Batch& batch) {
+  state_.commit_latencies.distributed.RecordLatency(GetTime() - batch.append_time);
   if (batch.ends_transaction) durable_lsn_ = std::max(GetDurableLsn(), batch.end);
   admission_.CompleteBatches(WriteAdmission::kDistributed, batch.end);
 }

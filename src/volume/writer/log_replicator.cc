@@ -85,6 +85,30 @@ std::vector<const Node*> LogReplicator::ListPrimaries() const {
   return nodes;
 }
 
+void LogReplicator::HandleAcknowledgement() {
+  Lsn min_scl = Lsn::GetMax();
+  Lsn max_scl;
+  for (const Member& member : members_) {
+    if (!member.is_primary) continue;
+    const Lsn scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node);
+    min_scl = std::min(min_scl, scl);
+    max_scl = std::max(max_scl, scl);
+  }
+  CommitLatencies& latencies = context_.state.commit_latencies;
+  RecordLatencies(max_scl, first_acknowledged_lsn_, latencies.first_acknowledgement);
+  RecordLatencies(std::min(min_scl, max_scl), last_acknowledged_lsn_, latencies.last_acknowledgement);
+}
+
+void LogReplicator::RecordLatencies(Lsn lsn, Lsn& recorded_lsn, LatencyHistogram& histogram) {
+  if (lsn <= recorded_lsn) return;
+  const TimePoint now = GetTime();
+  for (auto batch = retained_batches_.rbegin(); batch != retained_batches_.rend() && (*batch)->end > recorded_lsn;
+       ++batch) {
+    if ((*batch)->end <= lsn) histogram.RecordLatency(now - (*batch)->seal_time, (*batch)->transaction_count);
+  }
+  recorded_lsn = lsn;
+}
+
 void LogReplicator::RunSelection() {
   const VolumeOptions& options = context_.state.options;
   while (true) {

@@ -48,6 +48,9 @@ class LogReplicator final : public ChunkReplicator {
   void SelectFedMembers(TimePoint now);
   void DropDistributedBatches();
   EventLoop& SelectLoop(const Node& node);
+  void HandleAcknowledgement() override;
+  // Records the retained batches above `recorded_lsn`, up to `lsn`, and raises `recorded_lsn`.
+  void RecordLatencies(Lsn lsn, Lsn& recorded_lsn, LatencyHistogram& histogram);
 
   std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) override;
 
@@ -67,6 +70,9 @@ class LogReplicator final : public ChunkReplicator {
   // The oldest pending batch, and since when it has been that. Lsn() while none is pending.
   Lsn oldest_pending_lsn_;
   TimePoint oldest_pending_time_;
+  // The highest SCL that any primary has had, and that all have had.
+  Lsn first_acknowledged_lsn_;
+  Lsn last_acknowledged_lsn_;
 };
 
 }  // namespace hexad::volume

@@ -22,7 +22,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
                .handle_health_change = [this] { health_changed_.Notify(); },
                .handle_fence = callbacks_.handle_fence},
       buffer_(state.environment.GetClock(), GetOpenedLsn(log.volume_epoch), state.options.max_batch_bytes,
-              /*announces_splits=*/UsesLogSegment(log.volume_epoch)),
+              /*announces_splits=*/UsesLogSegment(log.volume_epoch), &state.commit_latencies.batch),
       pacer_(state.options),
       admission_(state.options, buffer_, UsesLogSegment(log.volume_epoch)),
       distributor_(UsesLogSegment(log.volume_epoch) ? std::make_unique<Distributor>(context_, admission_) : nullptr),
@@ -164,6 +164,7 @@ void LogWriter::HandleCompleteBatch(const BatchPointer& batch) {
     if (!IsBugInjected("distribute_before_mark_quorum")) distributor_->AddLogBatch(batch);
   }
   if (!IsBugInjected("replica_above_vdl")) callbacks_.handle_complete_batch(batch);
+  state_.commit_latencies.quorum.RecordLatency(GetTime() - batch->seal_time, batch->transaction_count);
   complete_lsn_ = batch->end;
   if (batch->ends_transaction || (IsBugInjected("commit_inside_transaction") && distributor_))
     complete_transaction_lsn_ = batch->end;

@@ -41,10 +41,12 @@ void RedoBuffer::Records::Clear() {
   operations.clear();
 }
 
-RedoBuffer::RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes, bool announces_splits)
+RedoBuffer::RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes, bool announces_splits,
+                       LatencyHistogram* seal_latencies)
     : clock_(clock),
       max_batch_bytes_(max_batch_bytes),
       announces_splits_(announces_splits),
+      seal_latencies_(seal_latencies),
       last_lsn_(last_lsn),
       sealed_lsn_(last_lsn) {
   HEXAD_CHECK(max_batch_bytes <= kMaxChunkRecordBytes / 2);
@@ -52,11 +54,11 @@ RedoBuffer::RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes,
 
 Lsn RedoBuffer::Append(const RedoTransaction& transaction) {
   HEXAD_CHECK(!transaction.GetEntries().empty());
+  const TimePoint now = clock_.GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
-  if (appended_.entries.empty()) appended_.append_time = clock_.GetTime();
-  if (announces_splits_ && CountRecordBytes(transaction) > max_batch_bytes_) AddTransaction(GetEmptyCommit());
+  if (announces_splits_ && CountRecordBytes(transaction) > max_batch_bytes_) AddTransaction(GetEmptyCommit(), now);
   const Lsn first_lsn = GetLastLsn() + 1;
-  AddTransaction(transaction);
+  AddTransaction(transaction, now);
   const bool should_wake = std::exchange(is_consumer_waiting_, false);
   lock.unlock();
 
@@ -64,11 +66,11 @@ Lsn RedoBuffer::Append(const RedoTransaction& transaction) {
   return first_lsn;
 }
 
-void RedoBuffer::AddTransaction(const RedoTransaction& transaction) {
+void RedoBuffer::AddTransaction(const RedoTransaction& transaction, TimePoint append_time) {
   const std::span<const RedoTransaction::Entry> entries = transaction.GetEntries();
   const size_t record_bytes = CountRecordBytes(transaction);
   HEXAD_CHECK(GetLastLsn().GetCounter() + entries.size() < Lsn::kMaxCounter);
-  appended_.transactions.push_back({entries.size(), record_bytes});
+  appended_.transactions.push_back({entries.size(), record_bytes, append_time});
   appended_.entries.insert(appended_.entries.end(), entries.begin(), entries.end());
   appended_.operations.append(transaction.GetOperations());
   AddUnderLock(last_lsn_, entries.size());
@@ -97,14 +99,17 @@ BatchPointer RedoBuffer::SealBatch(BatchEncoder& encoder) {
     std::swap(sealing_, appended_);
   }
   auto batch = std::make_shared<Batch>();
-  batch->append_time = sealing_.append_time;
+  batch->append_time = sealing_.transactions.front().append_time;
+  batch->seal_time = clock_.GetTime();
   while (HasUnsealedRecords() && batch->record_bytes < max_batch_bytes_) {
     if (remaining_record_count_ == 0) {
       // A transaction that does not fit starts the next batch, so that the ones before it do not wait for all of it.
-      const TransactionSize& next = sealing_.transactions[next_transaction_];
+      const AppendedTransaction& next = sealing_.transactions[next_transaction_];
       if (batch->record_bytes > 0 && batch->record_bytes + next.record_bytes > max_batch_bytes_) break;
       remaining_record_count_ = next.record_count;
       ++next_transaction_;
+      ++batch->transaction_count;
+      if (seal_latencies_ != nullptr) seal_latencies_->RecordLatency(batch->seal_time - next.append_time);
     }
     AddNextRecord(*batch, encoder);
   }

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/latency_histogram.h"
 #include "runtime/synchronization.h"
 #include "volume/writer/batch_encoder.h"
 
@@ -18,8 +19,9 @@ const RedoTransaction& GetEmptyCommit();
 class RedoBuffer {
  public:
   // With `announces_splits`, an empty commit precedes each transaction above `max_batch_bytes`, so that the encoder
-  // always learns of the split one batch earlier.
-  RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes, bool announces_splits);
+  // always learns of the split one batch earlier. `seal_latencies` may be null. It gets each transaction's wait.
+  RedoBuffer(const Clock& clock, Lsn last_lsn, size_t max_batch_bytes, bool announces_splits,
+             LatencyHistogram* seal_latencies = nullptr);
 
   // Thread-safe. Returns the first record's LSN.
   Lsn Append(const RedoTransaction& transaction);
@@ -37,26 +39,27 @@ class RedoBuffer {
   [[nodiscard]] bool HasUnsealedRecords() const { return next_entry_ < sealing_.entries.size(); }
 
  private:
-  struct TransactionSize {
+  struct AppendedTransaction {
     size_t record_count;
     size_t record_bytes;
+    TimePoint append_time;
   };
   struct Records {
     void Clear();
 
-    std::vector<TransactionSize> transactions;
+    std::vector<AppendedTransaction> transactions;
     std::vector<RedoTransaction::Entry> entries;
     std::string operations;
-    TimePoint append_time;
   };
 
   // Needs `mutex_`.
-  void AddTransaction(const RedoTransaction& transaction);
+  void AddTransaction(const RedoTransaction& transaction, TimePoint append_time);
   void AddNextRecord(Batch& batch, BatchEncoder& encoder);
 
   const Clock& clock_;
   const size_t max_batch_bytes_;
   const bool announces_splits_;
+  LatencyHistogram* const seal_latencies_;
 
   alignas(64) std::mutex mutex_;
   Records appended_;
