@@ -9,6 +9,7 @@
 #include <ctime>
 
 #include "engine/engine.h"
+#include "engine/error.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
@@ -37,6 +38,7 @@ struct BenchmarkOptions {
   bool has_random_memos = false;
   size_t cache_mebibytes = 2048;
   bool gives_prefetch_hints = false;
+  bool defers_locks = false;
 };
 
 // The cache must hold the whole database, since every page reads as never written.
@@ -190,6 +192,13 @@ class LedgerBenchmark {
     uint64_t entry_count = 0;
     int64_t credit_sum = 0;
   };
+  struct Statement {
+    uint64_t account = 0;
+    uint32_t leg = 0;
+    int32_t amount = 0;
+    // Of the account's balance. Otherwise the statement inserts an entry.
+    bool is_update = false;
+  };
   struct Session {
     std::unique_ptr<Transaction> transaction;
     simulation::Random random;
@@ -197,7 +206,7 @@ class LedgerBenchmark {
     uint64_t transfer_id = 0;
     std::string key;
     std::string value;
-    std::vector<uint64_t> accounts;
+    std::vector<Statement> statements;
   };
 
   void LoadAccounts() {
@@ -242,32 +251,33 @@ class LedgerBenchmark {
     session.transaction->LockTree(tree, TreeLockMode::kShared);
   }
 
-  void PrefetchLeg(Session& session, uint64_t account, size_t leg, bool updates_balance) const {
+  static void EncodeKey(Session& session, const Statement& statement) {
     session.key.clear();
-    AppendInteger(session.key, account);
-    if (updates_balance) session.transaction->PrefetchForUpdate(accounts_, session.key);
+    AppendInteger(session.key, statement.account);
+    if (statement.is_update) return;
     AppendInteger(session.key, session.transfer_id);
-    AppendInteger(session.key, leg);
-    session.transaction->Prefetch(entries_, session.key);
+    AppendInteger(session.key, statement.leg);
   }
 
-  void RunLeg(Session& session, uint64_t account, size_t leg, bool updates_balance) const {
-    const int64_t amount = session.random.DrawInteger(1, 100'000);
-    session.key.clear();
-    AppendInteger(session.key, account);
-    if (updates_balance) {
-      BeginStatement(session, accounts_);
-      HEXAD_CHECK(session.transaction->LockAndGet(accounts_, session.key, session.value));
-      const int64_t balance = GetBalance(session.value) + amount;
+  void AnnounceKeys(Session& session) const {
+    for (const Statement& statement : session.statements) {
+      EncodeKey(session, statement);
+      session.transaction->PrefetchForUpdate(statement.is_update ? accounts_ : entries_, session.key);
+    }
+  }
+
+  void RunStatement(Session& session, const Statement& statement) const {
+    EncodeKey(session, statement);
+    BeginStatement(session, statement.is_update ? accounts_ : entries_);
+    if (statement.is_update) {
+      HEXAD_CHECK(session.transaction->LockAndGetIfPresent(accounts_, session.key, session.value));
+      const int64_t balance = GetBalance(session.value) + statement.amount;
       std::memcpy(session.value.data(), &balance, sizeof(balance));
       session.transaction->Put(accounts_, session.key, session.value);
-      session.result.credit_sum += amount;
+      return;
     }
-    BeginStatement(session, entries_);
-    AppendInteger(session.key, session.transfer_id);
-    AppendInteger(session.key, leg);
     session.value.clear();
-    AppendInteger(session.value, amount);
+    AppendInteger(session.value, statement.amount);
     AppendInteger(session.value, session.random.DrawBits() >> 2);
     AppendInteger(session.value, session.random.DrawBits() >> 2);
     session.value += static_cast<char>(kMemo.size());
@@ -276,7 +286,31 @@ class LedgerBenchmark {
       session.value[session.value.size() - index] = static_cast<char>('a' + session.random.DrawIndex(26));
     }
     HEXAD_CHECK(session.transaction->Insert(entries_, session.key, session.value));
-    ++session.result.entry_count;
+  }
+
+  // Returns false if the statements have been undone.
+  bool TryRunDeferredStatements(Session& session) const {
+    try {
+      for (const Statement& statement : session.statements) {
+        HEXAD_CHECK(session.transaction->TryDeferStatement());
+        RunStatement(session, statement);
+      }
+      session.transaction->AcquireDeferredLocks(
+          [&](size_t index) { RunStatement(session, session.statements[index]); });
+      return true;
+    } catch (const Error&) {
+      session.transaction->UndoDeferredStatements();
+      return false;
+    }
+  }
+
+  void RunStatements(Session& session) const {
+    size_t statement_count = 0;
+    for (const Statement& statement : session.statements) {
+      RunStatement(session, statement);
+      session.transaction->CheckForInterrupt();
+      if (++statement_count % 128 == 0) Yield();
+    }
   }
 
   void RunSession(size_t index) {
@@ -290,19 +324,21 @@ class LedgerBenchmark {
           is_batch ? options_.batch_row_count : session.random.DrawInteger(min_row_count, kMaxRowChanges);
       const size_t update_count = row_count >= kMinTransferRowChanges && !is_batch ? row_count / 2 : 0;
       session.transfer_id += 65536;
-      session.accounts.resize(row_count - update_count);
-      for (size_t leg = 0; leg < session.accounts.size(); ++leg) {
-        session.accounts[leg] =
+      session.statements.clear();
+      for (uint32_t leg = 0; leg < row_count - update_count; ++leg) {
+        const uint64_t account =
             is_batch ? session.random.DrawIndex(options_.account_count) : DrawAccount(session.random, leg);
-        if (options_.gives_prefetch_hints && !is_batch)
-          PrefetchLeg(session, session.accounts[leg], leg, leg < update_count);
+        const auto amount = static_cast<int32_t>(session.random.DrawInteger(1, 100'000));
+        if (leg < update_count) {
+          session.statements.push_back({account, leg, amount, /*is_update=*/true});
+          session.result.credit_sum += amount;
+        }
+        session.statements.push_back({account, leg, amount, /*is_update=*/false});
+        ++session.result.entry_count;
       }
+      if (options_.gives_prefetch_hints && !is_batch) AnnounceKeys(session);
       session.transaction->Begin();
-      for (size_t leg = 0; leg < session.accounts.size(); ++leg) {
-        RunLeg(session, session.accounts[leg], leg, leg < update_count);
-        session.transaction->CheckForInterrupt();
-        if (is_batch && leg % 128 == 0) Yield();
-      }
+      if (is_batch || !options_.defers_locks || !TryRunDeferredStatements(session)) RunStatements(session);
       session.transaction->Commit();
       if (is_measuring_ && !is_stopping_) {
         session.result.row_count += row_count;
@@ -363,6 +399,7 @@ int main(int argument_count, char** arguments) {
                          "adds a session of transactions with this many inserts");
   application.add_flag("--random-memos", options.has_random_memos);
   application.add_flag("--prefetch", options.gives_prefetch_hints, "announces a transaction's keys before it starts");
+  application.add_flag("--defer", options.defers_locks, "takes a transaction's row locks after its statements");
   application.add_option("--cache-mib", options.cache_mebibytes, "must hold the whole database");
   CLI11_PARSE(application, argument_count, arguments);
 
