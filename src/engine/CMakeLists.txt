@@ -2,6 +2,7 @@ hexad_add_library(engine
   SOURCES
     counter.cc
     engine.cc
+    btree/batch_descender.cc
     btree/committer.cc
     btree/node.cc
     btree/node_edits.cc

@@ -49,43 +49,33 @@ std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child
   return BuildCell(arena, key, false, EncodePageId(child), {});
 }
 
-void CellSearch::PrefetchPivots(const Page& node) const {
-  for (size_t way = 1; way < kWayCount && !IsFinished(); ++way) {
-    PrefetchLine(GetCell(node, GetPivot(begin_, end_, way)).data());
-  }
-}
-
-void CellSearch::NarrowRange(const Page& node, std::string_view key) {
-  size_t begin = begin_;
-  size_t end = end_;
-  size_t way = 0;
-  for (size_t step = kWayCount / 2; step > 0 && begin < end; step /= 2) {
-    const size_t pivot = std::clamp(GetPivot(begin_, end_, way + step), begin, end - 1);
-    const int order = CompareKeys(GetKey(node, pivot), key);
-    if (order < 0) {
-      begin = pivot + 1;
-      way += step;
-    } else {
-      end = pivot;
-      is_match_ = order == 0;
-      if (is_match_) begin = pivot;
-    }
-  }
-  begin_ = begin;
-  end_ = end;
-}
-
+// A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
+// its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one.
 CellPosition SearchCells(const Page& node, std::string_view key) {
   if (IsPartialPage(node)) {
     HEXAD_CHECK(GetPartialKey(node) == key, "a partial page was searched for another key");
     return GetPartialPosition(node);
   }
-  CellSearch search(node);
-  while (!search.IsFinished()) {
-    search.PrefetchPivots(node);
-    search.NarrowRange(node, key);
+  size_t begin = 0;
+  size_t end = GetCellCount(node);
+  while (begin < end) {
+    const size_t round_begin = begin;
+    const size_t round_end = end;
+    for (size_t way = 1; way < kWayCount; ++way) PrefetchLine(GetCell(node, GetPivot(begin, end, way)).data());
+    size_t way = 0;
+    for (size_t step = kWayCount / 2; step > 0 && begin < end; step /= 2) {
+      const size_t pivot = std::clamp(GetPivot(round_begin, round_end, way + step), begin, end - 1);
+      const int order = CompareKeys(GetKey(node, pivot), key);
+      if (order == 0) return {static_cast<uint16_t>(pivot), true};
+      if (order < 0) {
+        begin = pivot + 1;
+        way += step;
+      } else {
+        end = pivot;
+      }
+    }
   }
-  return search.GetPosition();
+  return {static_cast<uint16_t>(begin), false};
 }
 
 }  // namespace hexad::engine

@@ -69,27 +69,6 @@ inline size_t GetChildIndex(CellPosition position) {
   return position.is_match || position.index == 0 ? position.index : position.index - 1;
 }
 
-// A binary search of a page that is not in the processor's cache is a chain of dependent misses. This one divides
-// its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one. For one
-// fiber.
-class CellSearch {
- public:
-  CellSearch() = default;
-  explicit CellSearch(const Page& node) : end_(GetCellCount(node)) {}
-
-  [[nodiscard]] bool IsFinished() const { return begin_ == end_; }
-  [[nodiscard]] CellPosition GetPosition() const { return {begin_, is_match_}; }
-
-  // One round is a call of each. The node must not change between rounds.
-  void PrefetchPivots(const Page& node) const;
-  void NarrowRange(const Page& node, std::string_view key);
-
- private:
-  uint16_t begin_ = 0;
-  uint16_t end_ = 0;
-  bool is_match_ = false;
-};
-
 // `node` may be a partial page that covers `key`.
 CellPosition SearchCells(const Page& node, std::string_view key);
 

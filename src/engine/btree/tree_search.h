@@ -61,6 +61,8 @@ struct LeafHint {
         structure_version(frame->structure_version.load(std::memory_order_relaxed)),
         page_lsn(leaf.GetPage().lsn),
         position(cell_position) {}
+  LeafHint(Frame& leaf, uint64_t leaf_structure_version, Lsn leaf_lsn, CellPosition cell_position)
+      : frame(&leaf), structure_version(leaf_structure_version), page_lsn(leaf_lsn), position(cell_position) {}
 
   // True if `frame` is still the key's leaf. Stays true while the caller holds its latch.
   [[nodiscard]] bool IsValid() const { return frame != nullptr && frame->structure_version == structure_version; }

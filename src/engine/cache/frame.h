@@ -7,6 +7,7 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "engine/cache/layout.h"
@@ -31,6 +32,15 @@ inline void PrefetchCell(const char* cell) {
 
 // Roughly where a typical row will be placed.
 inline const char* PredictNextCell(const Page& page) { return GetHeapStart(page) - 2 * kCacheLineBytes; }
+
+// ThreadSanitizer supports no fences. It ignores the reads that this one orders.
+inline void OrderMemoryAccesses(std::memory_order order) {
+#ifdef __SANITIZE_THREAD__
+  std::atomic_signal_fence(order);
+#else
+  std::atomic_thread_fence(order);
+#endif
+}
 
 // Every descent reads the inner nodes, so their readers must not write to the latch. A reader publishes the frame in
 // its loop's slot instead, and an exclusive holder waits until no slot names the frame.
@@ -69,11 +79,24 @@ struct alignas(kCacheLineBytes) Frame {
   // Changes whenever the latch is acquired exclusively.
   [[nodiscard]] uint64_t GetLatchVersion() const { return latch.load() / kOneVersion; }
 
+  // For a reader that takes no latch. Returns the latch version, unless the frame is latched exclusively.
+  [[nodiscard]] std::optional<uint64_t> BeginOptimisticRead() const {
+    const uint64_t word = latch.load(std::memory_order_acquire);
+    return (word & kExclusiveBit) != 0 ? std::nullopt : std::optional(word / kOneVersion);
+  }
+  // True if the frame and its page have not changed during the reads since BeginOptimisticRead gave `latch_version`.
+  [[nodiscard]] bool IsOptimisticReadValid(uint64_t latch_version) const {
+    OrderMemoryAccesses(std::memory_order_acquire);
+    return GetLatchVersion() == latch_version;
+  }
+
   bool TryLatchExclusive(ReaderSlots& reader_slots) {
     uint64_t word = latch.load(std::memory_order_relaxed);
     do {
       if ((word & kExclusiveBit) != 0) return false;
     } while (!latch.compare_exchange_weak(word, word + kExclusiveBit + kOneVersion));
+    // An optimistic reader that sees one of the holder's changes also sees the new version.
+    OrderMemoryAccesses(std::memory_order_release);
     if ((word & kUsesReaderSlotsBit) != 0) reader_slots.WaitForReaders(*this);
     for (SpinWait spin_wait; (word & kReaderMask) != 0; word = latch.load(std::memory_order_acquire)) spin_wait.Pause();
     return true;

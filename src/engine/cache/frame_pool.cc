@@ -32,7 +32,7 @@ FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManag
       batch_frame_count_(std::clamp<size_t>(frame_count / 1024, 1, 32)),
       snapshots_(snapshots),
       frames_(frame_count + CountCompactFrames(frame_count)),
-      pages_(frame_count),
+      pages_(frame_count + 1),
       table_(frames_, pages_, frame_count, frame_count + CountCompactFrames(frame_count)),
       compact_frames_(frames_, frame_count, CountCompactFrames(frame_count), table_, snapshots),
       reader_slots_(loops),

@@ -78,6 +78,7 @@ class FramePool {
   const size_t batch_frame_count_;
   SnapshotManager& snapshots_;
   MappedArray<Frame> frames_;
+  // One more than the frames, because an optimistic reader may read past the end of its page.
   MappedArray<Page> pages_;
   PageTable table_;
   CompactFrames compact_frames_;

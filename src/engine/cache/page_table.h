@@ -41,6 +41,16 @@ class PageTable {
     return std::unique_lock(buckets_[HashPageId(page_id) & bucket_mask_].lock);
   }
 
+  // Reads only the page's bucket. The result is seldom wrong or missing, and never a compact frame.
+  [[nodiscard]] Frame* FindLikelyFrame(PageId page_id) const {
+    const uint64_t hash = HashPageId(page_id);
+    for (const auto& slot : buckets_[hash & bucket_mask_].entries) {
+      const uint64_t index = slot.load(std::memory_order_acquire) ^ GetTag(hash);
+      if (index < page_count_) return &frames_[index];
+    }
+    return nullptr;
+  }
+
   // Prefetches the page's frame and its first slots, if its bucket is already in the processor's cache.
   void PrefetchFrame(PageId page_id) const {
     const uint64_t hash = HashPageId(page_id);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 
+#include "engine/btree/batch_descender.h"
 #include "engine/btree/tree_directory.h"
 #include "engine/counter.h"
 #include "engine/locks/advisory_locks.h"
@@ -37,6 +38,7 @@ struct Components {
   StampResetLog stamp_resets{snapshots, options.cache_bytes};
   TreeWriter writer{loops, pool, committer, maintenance, stamp_resets};
   TreeDirectory directory{snapshots, writer};
+  PerLoop<BatchDescender> descenders;
   CounterTable counters;
 
   WaitGraph wait_graph{options.deadlock_timeout};

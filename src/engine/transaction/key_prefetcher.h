@@ -1,15 +1,14 @@
 // Looks up the keys that a session has announced, all at once.
 //
-// A descent is a chain of about ten dependent processor cache misses. Here each key's descent is a state machine that
-// issues a prefetch and gives way to the next key, so the misses of different keys overlap, as do the loads of pages
-// that are not cached. It also moves that work to before the transaction takes its first lock.
+// The processor cache misses of their descents overlap (btree/batch_descender.h), as do the loads of pages that are not
+// cached. It also moves that work to before the transaction takes its first lock.
 #pragma once
 
 #include <string_view>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
-#include "engine/btree/tree_search.h"
+#include "engine/btree/batch_descender.h"
 #include "runtime/arena.h"
 
 namespace hexad::engine {
@@ -17,7 +16,8 @@ namespace hexad::engine {
 // For one fiber. Everything here is a hint: a descent that meets any difficulty is abandoned.
 class KeyPrefetcher {
  public:
-  KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots) : pool_(pool), snapshots_(snapshots) {}
+  KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots, PerLoop<BatchDescender>& descenders)
+      : pool_(pool), snapshots_(snapshots), descenders_(descenders) {}
 
   enum class Use : uint8_t { kRead, kLock };
 
@@ -55,39 +55,24 @@ class KeyPrefetcher {
   void PrefetchLeaves();
 
  private:
-  enum class Stage { kPrefetchFrame, kEnterNode, kSearchNode, kMissing, kFinished };
+  using State = Descent::State;
 
-  struct Descent {
+  struct KeyDescent : Descent {
     [[nodiscard]] CellQuery GetQuery() const { return {key, /*may_insert=*/use == Use::kLock}; }
 
     TreeId tree = 0;
-    std::string_view key;
     uint64_t hash = 0;
     Use use = Use::kRead;
-    // `page_id` is a leaf, of which only this key is needed.
-    bool needs_only_cell = false;
-    Stage stage = Stage::kEnterNode;
-    PageId page_id;
-    // The current node, or its parent until kEnterNode has run, with the latch version at which it was read.
-    Frame* frame = nullptr;
-    uint64_t version = 0;
-    CellSearch search;
-    LeafHint hint;
-    // The key's cell, or the space that its insertion will take.
-    const char* cell = nullptr;
   };
 
   void StartDescents(LoopIndex loop);
   void CompleteDescents(const CallContext& context);
-  // These return the next stage.
-  static Stage FinishDescent(Descent& descent, const SharedLatch& leaf, CellPosition position);
-  Stage EnterNode(Descent& descent, LoopIndex loop);
-  Stage SearchNode(Descent& descent, LoopIndex loop);
 
   BufferPool& pool_;
   const SnapshotManager& snapshots_;
+  PerLoop<BatchDescender>& descenders_;
   Arena keys_;
-  std::vector<Descent> descents_;
+  std::vector<KeyDescent> descents_;
   bool is_resolved_ = true;
   bool has_lock_hashes_ = false;
   size_t next_hint_index_ = 0;

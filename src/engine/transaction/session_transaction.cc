@@ -26,7 +26,7 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
     : engine_(engine),
       owner_(session),
       reader_(engine.pool, context_, &engine.old_version_quota),
-      prefetcher_(engine.pool, engine.snapshots),
+      prefetcher_(engine.pool, engine.snapshots, engine.descenders),
       reservation_(engine.row_locks, owner_),
       transaction_snapshot_(engine.snapshots),
       write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2),

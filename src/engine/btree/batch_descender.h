@@ -1,0 +1,94 @@
+// Descends to the leaves of many keys at once, without latches.
+//
+// A descent is a chain of about thirty dependent memory accesses. Here all descents advance by one access at a time,
+// without a branch that depends on a key, so the processor overlaps their cache misses. A node is read while a commit
+// may be changing it: every address is kept within the cache's memory, and a result counts only if the frame's latch
+// version is unchanged afterwards. See journal/decisions/batch_descents.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "engine/btree/tree_search.h"
+
+namespace hexad::engine {
+
+struct Descent {
+  enum class State : uint8_t { kRunning, kMissing, kFinished };
+
+  // At most kMaxKeyBytes.
+  std::string_view key;
+  // The next node. In the state kMissing it has to be loaded, after which the descent can run again.
+  PageId page_id;
+  // That node's parent, or null, with the latch version at which it was read.
+  const Frame* parent = nullptr;
+  uint64_t parent_version = 0;
+  State state = State::kRunning;
+  // `page_id` is a leaf, of which only this key is needed.
+  bool needs_only_cell = false;
+
+  // The results, which a descent lacks if a concurrent commit has made it stop. The hint is valid only on the writer.
+  LeafHint hint;
+  // The key's cell, or the space that its insertion will take. Only for prefetching.
+  const char* cell = nullptr;
+};
+
+// Reused by one loop. Nothing here suspends.
+class BatchDescender {
+ public:
+  void AddDescent(Descent& descent);
+  // Runs the added descents until none is in the state kRunning, and forgets them.
+  void RunDescents(BufferPool& pool, LoopIndex loop);
+
+ private:
+  // A key's first 16 bytes, padded with zeros, as a number. Of two keys with different heads, the lower sorts first.
+  using KeyHead = __uint128_t;
+
+  // A descent's binary search of its current node.
+  struct Search {
+    KeyHead head = 0;
+    const Page* node = nullptr;
+    // The cell at `pivot`, which has been prefetched.
+    const char* pivot_cell = nullptr;
+    int32_t begin = 0;
+    int32_t end = 0;
+    int32_t pivot = 0;
+    // How far the next pivot may be from this one. It is small only after a predicted position.
+    int32_t max_step = 0;
+    Descent* descent = nullptr;
+    Frame* frame = nullptr;
+    uint64_t latch_version = 0;
+    uint64_t structure_version = 0;
+    // The key's predicted position in the node, from 0 to 1, or negative.
+    float predicted_fraction = -1;
+    uint16_t cell_count = 0;
+    uint8_t level = 0;
+    bool is_match = false;
+    // No node of this level follows the current one.
+    bool is_rightmost = true;
+  };
+
+  static KeyHead LoadHead(std::string_view padded_key);
+  static KeyHead LoadCellHead(const Page& node, size_t index);
+
+  static void PrefetchNode(BufferPool& pool, Search& search);
+  // Returns true if the node can be searched. Otherwise the descent has stopped, or has to try again.
+  static bool EnterNode(BufferPool& pool, LoopIndex loop, Search& search);
+  static void EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Search& search);
+  static void SetPivot(Search& search, int32_t pivot);
+  // Compares the key with the pivot, and chooses the next one.
+  static void NarrowRange(Search& search);
+  static void LeaveInnerNode(BufferPool& pool, Search& search);
+  static void PredictPositionInChild(Search& search, size_t child_index);
+  static void LeaveLeaf(BufferPool& pool, LoopIndex loop, Search& search);
+  static void FinishDescent(Descent& descent, const LeafHint& hint, const Page& leaf);
+
+  std::vector<Search> searches_;
+  // Subsets of `searches_`: those whose descents are running, that are in a node, and that have a range left in it.
+  std::vector<Search*> running_;
+  std::vector<Search*> entered_;
+  std::vector<Search*> narrowing_;
+};
+
+}  // namespace hexad::engine
