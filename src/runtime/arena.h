@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <memory>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace hexad {
@@ -42,6 +43,11 @@ class Arena {
   }
 
   void Clear() { Truncate({!blocks_.empty() && blocks_.front().size == kFirstBlockBytes ? 1U : 0U, 0}); }
+
+  void Swap(Arena& other) {
+    blocks_.swap(other.blocks_);
+    std::swap(used_bytes_, other.used_bytes_);
+  }
 
  private:
   static constexpr size_t kFirstBlockBytes = size_t{8} << 10;

@@ -22,7 +22,8 @@ constexpr size_t kMaxRoundCount = 24;
 constexpr uint64_t kMaxInterpolatedRange = uint64_t{1} << 24;
 constexpr int32_t kStepGrowthFactor = 4;
 constexpr int32_t kUnlimitedStep = kPageBytes;
-// With this few searches, memory latency limits them and not its bandwidth, so each also prefetches the pivot after next.
+// With this few searches, memory latency limits them and not its bandwidth, so each also prefetches the pivot after
+// next.
 constexpr size_t kMaxLatencyBoundCount = 4;
 
 constexpr std::array<__uint128_t, kHeadBytes + 1> kHeadMasks = [] {
@@ -112,7 +113,7 @@ void BatchDescender::PrefetchNode(BufferPool& pool, Search& search) {
   if (search.frame == nullptr) return;
   PrefetchLine(search.frame);
   const Page& node = pool.GetFrames().GetPage(*search.frame);
-  search.descent->needs_only_cell && search.predicted_fraction < 0 ? PrefetchSlots(node) : PrefetchLine(&node);
+  search.descent->needs_only_cell&& search.predicted_fraction < 0 ? PrefetchSlots(node) : PrefetchLine(&node);
 }
 
 bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search) {

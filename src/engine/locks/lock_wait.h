@@ -49,7 +49,7 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   // For tree locks. `shared_trees` is changed under `shared_trees_lock`, by the owner or while it waits for a tree
   // lock.
   SpinLock shared_trees_lock;
-  std::vector<TreeLock> shared_trees;
+  absl::InlinedVector<TreeLock, 4> shared_trees;
 };
 
 // Wakes sessions when it is destroyed, which must be before its fiber suspends. Waking an idle loop is a system call,

@@ -10,8 +10,10 @@
 #include "engine/locks/row_locks.h"
 #include "engine/locks/tree_locks.h"
 #include "engine/memory_quota.h"
+#include "engine/transaction/key_prefetcher.h"
 #include "engine/transaction/lookahead_budget.h"
 #include "engine/transaction/miss_history.h"
+#include "engine/transaction/transaction_buffers.h"
 
 namespace hexad::engine {
 
@@ -38,7 +40,6 @@ struct Components {
   StampResetLog stamp_resets{snapshots, options.cache_bytes};
   TreeWriter writer{loops, pool, committer, maintenance, stamp_resets};
   TreeDirectory directory{snapshots, writer};
-  PerLoop<BatchDescender> descenders;
   CounterTable counters;
 
   WaitGraph wait_graph{options.deadlock_timeout};
@@ -47,6 +48,9 @@ struct Components {
   AdvisoryLocks advisory_locks{wait_graph};
   MemoryQuota write_set_quota{options.total_transaction_bytes, "total_transaction_memory"};
   MemoryQuota old_version_quota{options.cache_bytes / 4, "the memory for reading old page versions ahead"};
+  PerLoop<BatchDescender> descenders;
+  SpareBuffers<KeyPrefetcher::Buffers> spare_key_buffers;
+  SpareBuffers<TransactionBuffers> spare_transaction_buffers;
   MissHistory miss_history{pool};
   LookaheadBudget lookahead_budget{pool};
 };

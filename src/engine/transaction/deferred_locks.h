@@ -22,6 +22,15 @@ class DeferredLocks {
     // The latch version at which the row's leaf was last read.
     uint64_t leaf_version = 0;
   };
+  // Indexes of writes in the write set.
+  struct WriteRange {
+    size_t begin = 0;
+    size_t end = 0;
+  };
+  struct Buffers {
+    std::vector<Lock> locks;
+    std::vector<WriteRange> statement_writes;
+  };
 
   explicit DeferredLocks(WriteSet& write_set) : write_set_(write_set) {}
 
@@ -34,6 +43,11 @@ class DeferredLocks {
   void StopDeferring() { state_ = State::kStopped; }
   // For the next transaction.
   void Clear();
+  // Only between transactions.
+  void SwapBuffers(Buffers& buffers) {
+    locks_.swap(buffers.locks);
+    statement_writes_.swap(buffers.statement_writes);
+  }
 
   // Whether a statement may lock `row`, which was already in the write set. It must not depend on another statement.
   [[nodiscard]] bool MayLockAgain(const WriteSet::Row& row) const {
@@ -55,12 +69,6 @@ class DeferredLocks {
 
  private:
   enum class State { kUnused, kDeferring, kStopped };
-
-  // Indexes of writes in the write set.
-  struct WriteRange {
-    size_t begin = 0;
-    size_t end = 0;
-  };
 
   WriteSet& write_set_;
   State state_ = State::kUnused;

@@ -14,9 +14,8 @@ constexpr size_t kMaxLoadRoundCount = 5;
 void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, Use use) {
   if (descents_.size() == kMaxBatchKeyCount) ResolveKeys(loop);
   if (std::exchange(is_resolved_, false)) {
-    descents_.clear();
-    keys_.Clear();
-    next_hint_index_ = 0;
+    ForgetKeys();
+    loan_.BorrowBuffers(loop, *this);
   }
   descents_.push_back({{.key = keys_.CopyBytes(key), .page_id = root}, tree, hash, use});
   has_lock_hashes_ |= use == Use::kLock;
@@ -48,6 +47,23 @@ void KeyPrefetcher::PrefetchLeaves() {
     PrefetchCell(descent.cell);
     if (!descent.hint.position.is_match) PrefetchSlots(pool_.GetFrames().GetPage(*descent.hint.frame));
   }
+}
+
+void KeyPrefetcher::EndTransaction(LoopIndex loop) {
+  if (!is_resolved_ || next_hint_index_ < descents_.size()) return;
+  ForgetKeys();
+  loan_.ReturnBuffers(loop, *this);
+}
+
+void KeyPrefetcher::SwapBuffers(Buffers& buffers) {
+  keys_.Swap(buffers.keys);
+  descents_.swap(buffers.descents);
+}
+
+void KeyPrefetcher::ForgetKeys() {
+  descents_.clear();
+  keys_.Clear();
+  next_hint_index_ = 0;
 }
 
 void KeyPrefetcher::StartDescents(LoopIndex loop) {

@@ -9,6 +9,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "engine/btree/batch_descender.h"
+#include "engine/transaction/spare_buffers.h"
 #include "runtime/arena.h"
 
 namespace hexad::engine {
@@ -16,10 +17,23 @@ namespace hexad::engine {
 // For one fiber. Everything here is a hint: a descent that meets any difficulty is abandoned.
 class KeyPrefetcher {
  public:
-  KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots, PerLoop<BatchDescender>& descenders)
-      : pool_(pool), snapshots_(snapshots), descenders_(descenders) {}
-
   enum class Use : uint8_t { kRead, kLock };
+
+  struct KeyDescent : Descent {
+    [[nodiscard]] CellQuery GetQuery() const { return {key, /*may_insert=*/use == Use::kLock}; }
+
+    TreeId tree = 0;
+    uint64_t hash = 0;
+    Use use = Use::kRead;
+  };
+  struct Buffers {
+    Arena keys;
+    std::vector<KeyDescent> descents;
+  };
+
+  KeyPrefetcher(BufferPool& pool, const SnapshotManager& snapshots, PerLoop<BatchDescender>& descenders,
+                SpareBuffers<Buffers>& spare_buffers)
+      : pool_(pool), snapshots_(snapshots), descenders_(descenders), loan_(spare_buffers) {}
 
   // Forgets the keys of earlier batches.
   void AddKey(LoopIndex loop, TreeId tree, PageId root, std::string_view key, uint64_t hash, Use use);
@@ -53,24 +67,22 @@ class KeyPrefetcher {
   absl::InlinedVector<uint64_t, 32> TakeLockHashes();
   // Prefetches the batch's leaves again, after a wait has pushed them out of the processor's cache.
   void PrefetchLeaves();
+  // Forgets the batch, unless the next transaction may use some of its keys.
+  void EndTransaction(LoopIndex loop);
 
  private:
+  friend class BufferLoan<Buffers>;
   using State = Descent::State;
 
-  struct KeyDescent : Descent {
-    [[nodiscard]] CellQuery GetQuery() const { return {key, /*may_insert=*/use == Use::kLock}; }
-
-    TreeId tree = 0;
-    uint64_t hash = 0;
-    Use use = Use::kRead;
-  };
-
+  void SwapBuffers(Buffers& buffers);
+  void ForgetKeys();
   void StartDescents(LoopIndex loop);
   void CompleteDescents(const CallContext& context);
 
   BufferPool& pool_;
   const SnapshotManager& snapshots_;
   PerLoop<BatchDescender>& descenders_;
+  BufferLoan<Buffers> loan_;
   Arena keys_;
   std::vector<KeyDescent> descents_;
   bool is_resolved_ = true;

@@ -26,7 +26,7 @@ SessionTransaction::SessionTransaction(Components& engine, SessionId session)
     : engine_(engine),
       owner_(session),
       reader_(engine.pool, context_, &engine.old_version_quota),
-      prefetcher_(engine.pool, engine.snapshots, engine.descenders),
+      prefetcher_(engine.pool, engine.snapshots, engine.descenders, engine.spare_key_buffers),
       reservation_(engine.row_locks, owner_),
       transaction_snapshot_(engine.snapshots),
       write_set_(std::min(engine.options.max_transaction_bytes, engine.options.cache_bytes / 2),
@@ -47,6 +47,7 @@ void SessionTransaction::Begin() {
   if (role == Role::kStarting) throw Error(sql_state::kCannotConnectNow, "the database system is starting up");
   is_writer_ = role == Role::kWriter;
   UpdateLoop();
+  loan_.BorrowBuffers(context_.loop, *this);
   engine_.miss_history.CountTransaction(context_.loop);
   pacer_.BeginTransaction(engine_.row_locks.BeginTransaction(owner_, context_.loop));
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
@@ -55,6 +56,13 @@ void SessionTransaction::Begin() {
 void SessionTransaction::RecordLoop() {
   event_loop_ = EventLoop::GetCurrent();
   context_.loop = engine_.loops.GetCurrentIndex();
+}
+
+void SessionTransaction::SwapBuffers(TransactionBuffers& buffers) {
+  write_set_.SwapBuffers(buffers.write_set);
+  deferred_.SwapBuffers(buffers.deferred_locks);
+  locked_rows_.swap(buffers.locked_rows);
+  tree_writes_.swap(buffers.tree_writes);
 }
 
 void SessionTransaction::BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) {

@@ -109,6 +109,8 @@ class SessionTransaction final : public Transaction {
   void ClearInterrupt() override { owner_.is_interrupted.store(false, std::memory_order_relaxed); }
 
  private:
+  friend class BufferLoan<TransactionBuffers>;
+
   struct Savepoint {
     WriteSet::Position writes;
     size_t locked_row_count = 0;
@@ -126,6 +128,7 @@ class SessionTransaction final : public Transaction {
     if (event_loop_ != EventLoop::GetCurrent()) RecordLoop();
   }
   void RecordLoop();
+  void SwapBuffers(TransactionBuffers& buffers);
   void ThrowIfInterrupted() const;
 
   // Raises the output barrier, and the session's later snapshots, to `lsn`.
@@ -226,6 +229,7 @@ class SessionTransaction final : public Transaction {
   Snapshot transaction_snapshot_;
   // A tree other than the catalog has been read since GetStatementSnapshot last acquired a snapshot.
   bool has_read_snapshot_ = false;
+  BufferLoan<TransactionBuffers> loan_{engine_.spare_transaction_buffers};
   WriteSet write_set_;
   Prewriter prewriter_{engine_, context_, reader_, write_set_};
   // Indexes of rows in `write_set_`.

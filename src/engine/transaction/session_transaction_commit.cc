@@ -83,6 +83,10 @@ void SessionTransaction::EndTransaction() {
   ClearAndShrink(locked_rows_, kMaxRetainedBytes);
   ClearAndShrink(savepoints_, kMaxRetainedBytes);
   ClearAndShrink(tree_writes_, kMaxRetainedBytes);
+  // A session that has moved since its last transaction rolls back when it ends.
+  if (event_loop_ != EventLoop::GetCurrent()) return;
+  prefetcher_.EndTransaction(context_.loop);
+  loan_.ReturnBuffers(context_.loop, *this);
 }
 
 SessionTransaction::Savepoint SessionTransaction::GetPosition() const {

@@ -8,7 +8,7 @@
 namespace hexad::engine {
 namespace {
 
-bool Covers(const std::vector<TreeLock>& held_locks, TreeLock lock) {
+bool Covers(std::span<const TreeLock> held_locks, TreeLock lock) {
   return std::ranges::any_of(held_locks,
                              [lock](TreeLock held) { return held.tree == lock.tree && held.mode >= lock.mode; });
 }

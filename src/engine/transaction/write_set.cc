@@ -117,7 +117,7 @@ void WriteSet::Truncate(const Position& position) {
 }
 
 void WriteSet::Clear() {
-  if (rows_.empty()) return;
+  if (rows_.empty() && slots_.empty()) return;
   ClearAndShrink(rows_, kMaxRetainedBytes);
   ClearAndShrink(writes_, kMaxRetainedBytes);
   ClearAndShrink(slots_, kMaxRetainedBytes);
@@ -128,6 +128,14 @@ void WriteSet::Clear() {
   total_bytes_ = 0;
   charge_.SetBytes(0);
   arena_.Clear();
+}
+
+void WriteSet::SwapBuffers(Buffers& buffers) {
+  HEXAD_CHECK(rows_.empty());
+  arena_.Swap(buffers.arena);
+  rows_.swap(buffers.rows);
+  writes_.swap(buffers.writes);
+  slots_.swap(buffers.slots);
 }
 
 WriteSet::Slot& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {

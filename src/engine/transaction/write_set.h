@@ -54,6 +54,18 @@ class WriteSet {
     Arena::Position arena;
   };
 
+  struct Slot {
+    uint32_t row = kNone;
+    // The low bits of the row's hash, so that a probe seldom touches another row.
+    uint32_t tag = 0;
+  };
+  struct Buffers {
+    Arena arena;
+    std::vector<Row> rows;
+    std::vector<Write> writes;
+    std::vector<Slot> slots;
+  };
+
   // Adding a row or a write throws 54000 beyond `max_bytes`, and 53200 beyond `quota`.
   WriteSet(size_t max_bytes, MemoryQuota& quota) : max_bytes_(max_bytes), charge_(quota) {}
   WriteSet(const WriteSet&) = delete;
@@ -87,15 +99,11 @@ class WriteSet {
   }
   void Truncate(const Position& position);
   void Clear();
+  // The write set must have no row.
+  void SwapBuffers(Buffers& buffers);
 
  private:
   using TreeKey = std::pair<TreeId, std::string_view>;
-
-  struct Slot {
-    uint32_t row = kNone;
-    // The low bits of the row's hash, so that a probe seldom touches another row.
-    uint32_t tag = 0;
-  };
 
   // The slot of the row, or the empty slot where it belongs.
   Slot& FindSlot(TreeId tree, std::string_view key, uint64_t hash);
