@@ -7,11 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .breakdown import format_breakdown, load_samples
 from .bundle import create_bundle, has_proxy_command
 from .client_group import join_client_group
 from .host import FLOOR, POSTGRES, HostRunner, raise_descriptor_limit
 from .layout import LAYOUT_FILE, KitError, Layout, load_layout, parse_hosts
 from .measurement import RunOptions, format_summary, measure_scenario
+from .sampler import record_samples
 from .scenarios import SCENARIOS
 from .table_workloads import add_workload_commands, run_workload_command
 from .variants import DIRECT, ROUTES, list_variants, parse_connection_counts
@@ -50,10 +52,13 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     stop = commands.add_parser("stop", help="stop this host's processes")
     measure = commands.add_parser("measure", help="run a scenario on each system in turn")
     stall = commands.add_parser("stall", help="run on every storage host: keeps one of the cluster's nodes stopped")
-    for command in (start, stop, stall):
+    sample = commands.add_parser("sample", help="run on every host: records its use of cores, link and disk")
+    breakdown = commands.add_parser("breakdown", help="show where the machines' time went in measured runs")
+    for command in (start, stop, stall, sample):
         command.add_argument("address", help="this host, as the hosts file names it")
+    for command in (start, stop, stall):
         command.add_argument("directory", type=Path, help="for the data and the logs")
-    for command in (start, stop, measure, stall):
+    for command in (start, stop, measure, stall, sample):
         command.add_argument("--system", action="append", choices=[*layout.build_names, FLOOR, POSTGRES],
                              help=f"may be repeated (default: all but {POSTGRES})")
     start.add_argument("--after-power-loss", action="store_true",
@@ -63,6 +68,10 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     stall.add_argument("--start-time", type=float, required=True, help="Unix time; the same on every host")
     stall.add_argument("--duration", type=int, default=60, help="seconds")
     stall.add_argument("--site", action="append", help="may be repeated (default: all)")
+    sample.add_argument("output", type=Path, help="a file to which a line of JSON is appended each second")
+    sample.add_argument("--duration", type=int, default=600, help="seconds")
+    breakdown.add_argument("results", type=Path, help="the --output of `measure`")
+    breakdown.add_argument("samples", type=Path, nargs="+", help="the hosts' outputs of `sample`")
     measure.add_argument("scenario", choices=SCENARIOS,
                          help="; ".join(f"{name}: {scenario.description}" for name, scenario in SCENARIOS.items()))
     measure.add_argument("--duration", type=int, default=10, help="seconds of each run, at least 2")
@@ -111,11 +120,20 @@ def run_host_command(bundle: Path) -> None:
     if arguments.command in ("workload", "scan"):
         run_workload_command(bundle, layout, arguments)
         return
+    if arguments.command == "breakdown":
+        print(format_breakdown(layout, json.loads(arguments.results.read_text()), load_samples(arguments.samples)))
+        return
     systems = arguments.system or [*layout.build_names, FLOOR]
     if arguments.command == "measure":
         run_measure_command(bundle, layout, systems, arguments)
         return
-    runner = HostRunner(bundle, layout, layout.get_host(arguments.address), arguments.directory)
+    host = layout.get_host(arguments.address)
+    if arguments.command == "sample":
+        processes = layout.list_processes(systems[0]) if systems[0] in layout.build_names else []
+        record_samples(host.address, [process for process in processes if process.host == host], arguments.output,
+                       arguments.duration)
+        return
+    runner = HostRunner(bundle, layout, host, arguments.directory)
     if arguments.command == "stall":
         runner.stall_nodes(systems[0], arguments.site, arguments.start_time, arguments.duration)
         return

@@ -27,7 +27,7 @@ from .variants import PROXY, Variant
 Figures = dict[str, Any]
 
 PROGRESS_LINE = re.compile(r"\s*(\d+) s\s+(\d+) row changes/s")
-METRIC_LINE = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
+METRIC_LINE = re.compile(r"^(\w+(?:\{.*\})?) (\S+)$", re.MULTILINE)
 # Each is the metric hexad_NAME_total. Older builds lack some.
 WRITER_COUNTERS = ("redo_sent_bytes", "page_reads", "read_received_bytes", "engine_cell_reads", "engine_frame_upgrades")
 FLOOR_INTERVALS_US = (250, 500, 1000, 2000)
@@ -62,13 +62,19 @@ def run_program(*command: object) -> str:
     return result.stdout
 
 
-def fetch_counters(process: Process) -> dict[tuple[str, str], float]:
-    """Returns totals by process name and figure, or none if the process is down."""
+def fetch_metrics(process: Process) -> dict[str, float]:
+    """Returns values by name with labels, or none if the process is down."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         with opener.open(f"http://{process.host.address}:{process.metrics_port}/metrics", timeout=1) as response:
-            metrics = {name: float(value) for name, value in METRIC_LINE.findall(response.read().decode())}
+            return {name: float(value) for name, value in METRIC_LINE.findall(response.read().decode())}
     except OSError:
+        return {}
+
+
+def fetch_counters(process: Process) -> dict[tuple[str, str], float]:
+    """Returns totals by process name and figure, or none if the process is down."""
+    if not (metrics := fetch_metrics(process)):
         return {}
     role = process.kind if process.kind != "server" else "writer" if metrics["hexad_server_is_writer"] else "replica"
     counters = {f"{role}_cpu_us": metrics["process_cpu_seconds_total"] * 1e6}
@@ -164,7 +170,7 @@ class LedgerRunner:
     def measure_run(self) -> Figures:
         """Adds the processes' costs for each row change, between the ends of the first and the last second."""
         duration_s = self.options.duration_s
-        messages, samples, row_count = [], [], 0
+        messages, samples, sample_times, row_count = [], [], [], 0
         with ThreadPoolExecutor(1) as executor, \
                 subprocess.Popen(self.create_run_command(), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                  stderr=subprocess.PIPE, text=True) as process:
@@ -178,7 +184,9 @@ class LedgerRunner:
                         process.stdin.write("\n")
                 elif (match := PROGRESS_LINE.match(line)) and (second := int(match[1])) <= duration_s:
                     row_count += int(match[2]) if second > 1 else 0
-                    samples += [sample_counters(self.processes)] if second in (1, duration_s) else []
+                    if second in (1, duration_s):
+                        sample_times.append(time.time())
+                        samples.append(sample_counters(self.processes))
             result_text = output.result()
         if process.returncode != 0:
             raise KitError(f"hexad bench failed on {self.label}:\n{''.join(messages[-20:])}")
@@ -187,7 +195,8 @@ class LedgerRunner:
         for key in samples[0].keys() & samples[-1].keys():
             costs[key[1]] += (samples[-1][key] - samples[0][key]) / max(row_count, 1)
         figures = merge_figures(self.group.gather_values(json.loads(result_text)))
-        return figures | dict(self.group.gather_values(costs)[0])
+        window = {"start_time": sample_times[0], "end_time": sample_times[-1]}
+        return figures | dict(self.group.gather_values(costs | window)[0])
 
 
 class FloorRunner:
@@ -224,7 +233,9 @@ class FloorRunner:
 
     def measure_run(self) -> Figures:
         rate = self.group.get_share(self.options.rate)
-        return self.run_client(self.settings | {"seconds": self.options.duration_s, "rate": rate})
+        figures = self.run_client(self.settings | {"seconds": self.options.duration_s, "rate": rate})
+        end_time = min(self.group.gather_values(time.time()))
+        return figures | {"start_time": end_time - self.options.duration_s, "end_time": end_time}
 
 
 @contextlib.contextmanager

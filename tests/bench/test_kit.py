@@ -81,12 +81,18 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         assert direct_run["verified"] and results["postgres"]["verified"]
         assert direct_run["reads"]["acknowledged"] > 0 and "writer_cpu_us" in direct_run
 
-        results = measure_on_both_clients("--route=proxy", "--connections=4", "--connections=floor:proxy=2,6",
-                                          "--floor-interval-us=500", "--floor-nodes=6", scenario="cached")
+        sample_file = directory / "samples.jsonl"
+        with subprocess.Popen([directory / "bundle/run", "sample", f"{subnet}.1", sample_file]) as sampler:
+            try:
+                results = measure_on_both_clients("--route=proxy", "--connections=4", "--connections=floor:proxy=2,6",
+                                                  "--floor-interval-us=500", "--floor-nodes=6", scenario="cached")
+            finally:
+                sampler.kill()
         assert list(results) == ["hexad, proxy", "floor, proxy, 2 connections", "floor, proxy, 6 connections"]
         proxy_run = results["hexad, proxy"]
         assert [run["verified"] for run in proxy_run["hosts"]] == [True, True] and "proxy_cpu_us" in proxy_run
         assert proxy_run["acknowledged"] == sum(run["acknowledged"] for run in proxy_run["hosts"])
+        assert "hexad_commits_total" in json.loads(sample_file.read_text().split("\n")[0])["metrics"]["server"]
 
         results = run_tables("workload", "payments", "--duration=2", "--connections=2", "--system=hexad",
                              "--system=postgres")
@@ -115,3 +121,33 @@ def test_bad_hosts_file_is_refused(tmp_path, hosts_text, expected_message):
     result = create_bundle(hosts_text, tmp_path)
     assert result.returncode == 1 and expected_message in result.stderr
     assert not (tmp_path / "bundle").exists()
+
+
+def test_breakdown_ranks_machines_within_each_run(tmp_path):
+    storage_hosts = [f"h{index}" for index in range(12)]
+    hosts_text = "w a writer\n" + "".join(f"{host} {site} storage\n" for host, site in zip(storage_hosts, "abc" * 4))
+    assert create_bundle(hosts_text, tmp_path).returncode == 0
+
+    def create_sample(index, second):
+        # Within the run, host `index` computes for `index` percent of its one core. Afterwards it only computes.
+        user_s = index / 100 * min(second, 10) + max(second - 10, 0)
+        totals = dict.fromkeys(["nice", "system", "iowait", "irq", "softirq", "steal", "disk_busy", "received_packets",
+                                "disk_written_bytes", "sent_packets"], 0)
+        return {"address": storage_hosts[index], "time": 1000 + second,
+                "host": totals | {"user": user_s, "idle": second - user_s, "sent_bytes": 2e6 * second},
+                "threads": {"storage": [user_s, 0], "unused": [0, 0]}}
+
+    lines = [json.dumps(create_sample(index, second)) + "\n" for index in range(12) for second in range(20)]
+    (tmp_path / "samples").write_text("".join(lines) + '{"address": "h0", "ti')
+
+    def run_breakdown(start_time):
+        run = {"row_changes_per_s": 5, "p99_ms": 7, "start_time": start_time, "end_time": start_time + 10}
+        (tmp_path / "results").write_text(json.dumps({"hexad": [run]}))
+        return subprocess.run([tmp_path / "bundle/run", "breakdown", tmp_path / "results", tmp_path / "samples"],
+                              capture_output=True, text=True)
+
+    output = " ".join(run_breakdown(1000).stdout.split())
+    assert "storage: 12 machines" in output and "user % 5.00 10.00 11.00 h11" in output
+    assert "sent MB/s 2.00 2.00 2.00" in output and "storage running, cores 0.05 0.10 0.11" in output
+    assert "unused" not in output
+    assert "start `run sample` before" in run_breakdown(2000).stderr
