@@ -3,6 +3,7 @@
 import collections
 import json
 import math
+import re
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,8 @@ RATE_COLUMNS = {"disk busy %": ("disk_busy", 0.01), "disk MB/s": ("disk_written_
                 "sent MB/s": ("sent_bytes", 1e6), "sent kpackets/s": ("sent_packets", 1e3),
                 "received kpackets/s": ("received_packets", 1e3)}
 MIN_LISTED_CORES = 0.03
+HISTOGRAM_BUCKET = re.compile(r'hexad_(\w+)_seconds_bucket\{(?:\w+="(\w+)",)?le="(\S+)"\}')
+PERCENTILES = (50, 90, 99)
 
 
 def load_samples(paths: list[Path]) -> dict[str, list[Sample]]:
@@ -28,6 +31,17 @@ def load_samples(paths: list[Path]) -> dict[str, list[Sample]]:
         for sample in map(json.loads, path.read_text().split("\n")[:-1]):
             samples[sample["address"]].append(sample)
     return samples
+
+
+def compute_percentiles(first_metrics: dict[str, float], last_metrics: dict[str, float]) -> dict[str, float]:
+    """Returns the upper bound, in ms, of the bucket that has each percentile of each histogram."""
+    histograms = collections.defaultdict(list)
+    for name in first_metrics.keys() & last_metrics.keys():
+        if match := HISTOGRAM_BUCKET.fullmatch(name):
+            histograms[match[2] or match[1]].append((float(match[3]), last_metrics[name] - first_metrics[name]))
+    return {f"{name} p{percentile}, ms":
+            1000 * min(bound for bound, count in buckets if 100 * count >= percentile * max(buckets)[1])
+            for name, buckets in sorted(histograms.items()) if max(buckets)[1] > 0 for percentile in PERCENTILES}
 
 
 def compute_usage(first: Sample, last: Sample) -> dict[str, float]:
@@ -40,6 +54,8 @@ def compute_usage(first: Sample, last: Sample) -> dict[str, float]:
     for name, totals in last["threads"].items():
         for state, total, first_total in zip(("running", "queued"), totals, first["threads"].get(name, (0, 0))):
             usage[f"{name} {state}, cores"] = (total - first_total) / duration_s
+    for kind, metrics in last["metrics"].items():
+        usage |= compute_percentiles(first["metrics"][kind], metrics)
     return usage
 
 

@@ -135,7 +135,9 @@ def test_breakdown_ranks_machines_within_each_run(tmp_path):
                                 "disk_written_bytes", "sent_packets"], 0)
         return {"address": storage_hosts[index], "time": 1000 + second,
                 "host": totals | {"user": user_s, "idle": second - user_s, "sent_bytes": 2e6 * second},
-                "threads": {"storage": [user_s, 0], "unused": [0, 0]}}
+                "threads": {"storage": [user_s, 0], "unused": [0, 0]},
+                "metrics": {"storage": {f'hexad_storage_append_seconds_bucket{{le="{bound}"}}': count * second
+                                        for bound, count in [(0.001, 50), (0.002, 95), (0.004, 100), ("+Inf", 100)]}}}
 
     lines = [json.dumps(create_sample(index, second)) + "\n" for index in range(12) for second in range(20)]
     (tmp_path / "samples").write_text("".join(lines) + '{"address": "h0", "ti')
@@ -150,4 +152,5 @@ def test_breakdown_ranks_machines_within_each_run(tmp_path):
     assert "storage: 12 machines" in output and "user % 5.00 10.00 11.00 h11" in output
     assert "sent MB/s 2.00 2.00 2.00" in output and "storage running, cores 0.05 0.10 0.11" in output
     assert "unused" not in output
+    assert "storage_append p50, ms 1.00" in output and "p90, ms 2.00" in output and "p99, ms 4.00" in output
     assert "start `run sample` before" in run_breakdown(2000).stderr
