@@ -181,7 +181,8 @@ class Transaction {
   // has erased that entry, returns false and leaves `key` unlocked, even if a new entry has the key. Throws 40001 if
   // the erasure was a key change, or if the writer has lost track of erasures in `tree`. Not for a deferred statement.
   virtual bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
-  // The same, but it also returns false, without waiting, if another transaction has locked `key`.
+  // The same, but it also returns false, without waiting, if another transaction has locked `key`, or under
+  // kReadCommitted has changed it since the snapshot in a commit that may not be durable yet.
   virtual bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet as under kReadCommitted, at either level.
   virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;

@@ -26,7 +26,7 @@ class LockHolderTable {
 
   // For a prefetch. Null while all entries are inline.
   [[nodiscard]] const void* GetSlotAddress(uint64_t hash) const {
-    return size_ > 0 ? &slots_[hash & (capacity_ - 1)] : nullptr;
+    return size_ > 0 ? &slots_[hash & GetIndexMask()] : nullptr;
   }
 
   // Returns the lock's holder, or else gives it to `owner` and returns null.
@@ -37,7 +37,7 @@ class LockHolderTable {
       slot = {hash, &owner};
       return nullptr;
     }
-    if (4 * ++size_ > 3 * capacity_) Grow();
+    if (size_t{4} * ++size_ > 3 * GetCapacity()) Grow();
     FindSlot(hash) = {hash, &owner};
     return nullptr;
   }
@@ -52,35 +52,39 @@ class LockHolderTable {
     Slot& slot = FindSlot(hash);
     slot.holder = nullptr;
     // The entries that follow may have probed past this slot.
-    for (size_t index = &slot - slots_.get() + 1; slots_[index & (capacity_ - 1)].holder != nullptr; ++index) {
-      const Slot moved = std::exchange(slots_[index & (capacity_ - 1)], {});
+    for (size_t index = &slot - slots_.get() + 1; slots_[index & GetIndexMask()].holder != nullptr; ++index) {
+      const Slot moved = std::exchange(slots_[index & GetIndexMask()], {});
       FindSlot(moved.hash) = moved;
     }
-    if (--size_ == 0 && capacity_ > kInitialCapacity) {
+    if (--size_ == 0 && index_bit_count_ > kInitialIndexBitCount) {
       slots_.reset();
-      capacity_ = 0;
+      index_bit_count_ = 0;
     }
   }
 
  private:
-  static constexpr uint32_t kInitialCapacity = 16;
+  static constexpr uint32_t kInitialIndexBitCount = 4;
 
   struct Slot {
     uint64_t hash = 0;
     LockOwner* holder = nullptr;
   };
 
+  [[nodiscard]] size_t GetCapacity() const { return slots_ == nullptr ? 0 : size_t{1} << index_bit_count_; }
+  [[nodiscard]] size_t GetIndexMask() const { return (size_t{1} << index_bit_count_) - 1; }
+
   // The slot of `hash`, or the empty slot where it belongs.
   Slot& FindSlot(uint64_t hash) {
     for (size_t index = hash;; ++index) {
-      Slot& slot = slots_[index & (capacity_ - 1)];
+      Slot& slot = slots_[index & GetIndexMask()];
       if (slot.holder == nullptr || slot.hash == hash) return slot;
     }
   }
 
   void Grow() {
-    const uint32_t old_capacity = std::exchange(capacity_, capacity_ == 0 ? kInitialCapacity : 2 * capacity_);
-    const std::unique_ptr<Slot[]> old_slots = std::exchange(slots_, std::make_unique<Slot[]>(capacity_));
+    const size_t old_capacity = GetCapacity();
+    index_bit_count_ = old_capacity == 0 ? kInitialIndexBitCount : index_bit_count_ + 1;
+    const std::unique_ptr<Slot[]> old_slots = std::exchange(slots_, std::make_unique<Slot[]>(GetIndexMask() + 1));
     for (size_t index = 0; index < old_capacity; ++index) {
       if (old_slots[index].holder != nullptr) FindSlot(old_slots[index].hash) = old_slots[index];
     }
@@ -88,8 +92,9 @@ class LockHolderTable {
 
   std::array<Slot, 2> inline_slots_;
   std::unique_ptr<Slot[]> slots_;
-  uint32_t size_ = 0;
-  uint32_t capacity_ = 0;
+  // Four bytes, so that the shard's own fields fit in the same cache line.
+  uint32_t size_ : 27 = 0;
+  uint32_t index_bit_count_ : 5 = 0;
 };
 
 }  // namespace hexad::engine

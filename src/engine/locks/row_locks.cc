@@ -63,6 +63,7 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
   // A tree, because thousands of sessions may wait for one lock, and each step of a search is a cache miss.
   struct Queue : boost::intrusive::multiset<QueueEntry> {
     TimePoint next_hand_over_time;
+    size_t starving_count = 0;
   };
 
   // Returns the lock's holder, or else gives it to `owner` and returns null.
@@ -78,13 +79,13 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
     // The hint makes the usual case, a new last waiter, take constant time.
     queue->insert(queue->end(), entry);
     has_waiters = true;
-    if (entry.IsStarving()) ++starving_count;
+    if (entry.IsStarving()) ++queue->starving_count;
   }
 
   void Dequeue(QueueEntry& entry) {
     queue->erase(queue->iterator_to(entry));
     has_waiters = !queue->empty();
-    if (entry.IsStarving()) --starving_count;
+    if (entry.IsStarving()) --queue->starving_count;
   }
 
   [[nodiscard]] QueueEntry* FindFirstWaiter(uint64_t hash) const {
@@ -102,16 +103,17 @@ struct alignas(kCacheLineBytes) RowLocks::Shard {
     }
   }
 
+  // The fields below start in its tail padding.
+  [[no_unique_address]] LockHolderTable holders;
   SpinLock lock;
   // Spinning waiters read this instead of taking the shard's lock, which the holder needs for its release.
   std::atomic<uint8_t> release_count = 0;
   // At most one for each loop.
-  uint16_t spinner_count = 0;
-  // Of the queue's entries.
-  uint32_t starving_count : 31 = 0;
+  uint16_t spinner_count : 15 = 0;
   bool has_waiters : 1 = false;
-  LockHolderTable holders;
   std::unique_ptr<Queue> queue;
+  // The latest commit that has released a lock of this shard. Written under `lock`.
+  std::atomic<Lsn> commit_lsn;
 };
 
 RowLocks::RowLocks(Environment& environment, WaitGraph& graph, size_t cache_bytes)
@@ -190,7 +192,10 @@ bool RowLocks::IsLocked(uint64_t hash) const {
 void RowLocks::Releaser::ReleaseLock(uint64_t hash) {
   Shard& shard = locks_.GetShard(hash);
   const std::scoped_lock lock(shard.lock);
-  if (shard.starving_count > 0 && locks_.TryHandOver(shard, hash, wakeups_)) return;
+  if (commit_lsn_ > shard.commit_lsn.load(std::memory_order_relaxed)) {
+    shard.commit_lsn.store(commit_lsn_, std::memory_order_relaxed);
+  }
+  if (shard.has_waiters && shard.queue->starving_count > 0 && locks_.TryHandOver(shard, hash, wakeups_)) return;
   shard.holders.RemoveHolder(hash);
   shard.release_count.store(shard.release_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   if (shard.has_waiters) hashes_.push_back(hash);
@@ -213,6 +218,16 @@ void RowLocks::RecordCommit(uint64_t hash, Lsn commit_lsn) {
   std::atomic<Lsn>& recorded = recorded_commits_[hash % recorded_commits_.size()];
   for (Lsn old_lsn = recorded; old_lsn < commit_lsn && !recorded.compare_exchange_weak(old_lsn, commit_lsn);) {
   }
+}
+
+void RowLocks::RecordUnlockedWrite(TreeId tree) {
+  std::atomic<bool>& has_unlocked_writes = unlocked_write_flags_[tree % unlocked_write_flags_.size()];
+  if (!has_unlocked_writes.load(std::memory_order_relaxed)) has_unlocked_writes = true;
+}
+
+Lsn RowLocks::GetLastChangeBound(TreeId tree, uint64_t hash) const {
+  if (unlocked_write_flags_[tree % unlocked_write_flags_.size()].load(std::memory_order_relaxed)) return Lsn::GetMax();
+  return GetShard(hash).commit_lsn.load(std::memory_order_relaxed);
 }
 
 // The shard's own table uses the low bits.

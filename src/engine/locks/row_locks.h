@@ -36,7 +36,9 @@ class RowLocks {
   // waiter that is spinning thus need not wait for the queue to be updated.
   class Releaser {
    public:
-    Releaser(RowLocks& locks, LockOwner& owner) : locks_(locks), owner_(owner) {}
+    // `commit_lsn` covers the changes that were made under the locks.
+    Releaser(RowLocks& locks, LockOwner& owner, Lsn commit_lsn = {})
+        : locks_(locks), owner_(owner), commit_lsn_(commit_lsn) {}
     Releaser(const Releaser&) = delete;
     Releaser& operator=(const Releaser&) = delete;
     ~Releaser();
@@ -46,6 +48,7 @@ class RowLocks {
    private:
     RowLocks& locks_;
     LockOwner& owner_;
+    const Lsn commit_lsn_;
     // Of freed locks whose shards have waiters.
     absl::InlinedVector<uint64_t, 8> hashes_;
     DeferredWakeups wakeups_;
@@ -74,6 +77,12 @@ class RowLocks {
     return recorded_commits_[hash % recorded_commits_.size()].load(std::memory_order_relaxed);
   }
 
+  // For the lock's holder, with the row's leaf latched: at least the last commit that changed the row, other than under
+  // an exclusive lock on `tree` or while creating it. Far fewer commits raise it than change a busy leaf.
+  [[nodiscard]] Lsn GetLastChangeBound(TreeId tree, uint64_t hash) const;
+  // Precedes a commit that changes an entry of `tree` without any of those locks. The tree has no bound from then on.
+  void RecordUnlockedWrite(TreeId tree);
+
  private:
   struct Shard;
   struct QueueEntry;
@@ -96,6 +105,8 @@ class RowLocks {
   PerLoop<std::atomic<uint32_t>> woken_counts_;
   // Locks share these. That costs a reply at most the wait for an unrelated commit.
   alignas(kCacheLineBytes) std::array<std::atomic<Lsn>, 1024> recorded_commits_{};
+  // Trees share these.
+  std::array<std::atomic<bool>, 4096> unlocked_write_flags_{};
 };
 
 }  // namespace hexad::engine

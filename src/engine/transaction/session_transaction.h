@@ -160,6 +160,8 @@ class SessionTransaction final : public Transaction {
   WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
   // Adds the row of a key that is about to be locked.
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
+  // The transaction has created `tree` or locked it exclusively, and so takes no row locks in it.
+  [[nodiscard]] bool IsTreeOwned(TreeId tree) const;
   [[nodiscard]] bool NeedsRowLock(const WriteSet::Row& row) const;
   // Does nothing while locks are deferred.
   void LockRow(WriteSet::Row& row);
@@ -178,6 +180,8 @@ class SessionTransaction final : public Transaction {
   bool MayBeCommitted(WriteSet::Row& row);
   // Locks the row, latches its leaf in the latest committed state, and sets its hint.
   SharedLatch LockRowAndLatchLeaf(WriteSet::Row& row);
+  // At least the last commit that changed `row`, whose leaf is `leaf`.
+  [[nodiscard]] Lsn GetLastChangeBound(const WriteSet::Row& row, const SharedLatch& leaf) const;
   // Both lock the row. The first returns no latch if the row's hint fails.
   SharedLatch LockAndLatchByHint(WriteSet::Row& row);
   SharedLatch LockAndLatchByDescent(WriteSet::Row& row);
@@ -186,6 +190,7 @@ class SessionTransaction final : public Transaction {
   [[nodiscard]] bool MayHaveChangedSince(const WriteSet::Row& row, Lsn snapshot) const;
   // For such a row that existed at the statement's snapshot. Throws 40001 as LockAndGetSameEntry does.
   bool WasDeletedSinceSnapshot(const WriteSet::Row& row);
+  bool HasValueAtSnapshot(const WriteSet::Row& row, std::string_view value);
   // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
 

@@ -124,7 +124,9 @@ bool SessionTransaction::ListTreeWrites() {
   prewriter_.AddGrafts(tree_writes_);
   for (const WriteSet::Row& row : write_set_.GetRows()) {
     const WriteSet::Write* const write = write_set_.FindWrite(row);
-    if (write == nullptr || Contains(dropped_trees_, row.tree) || prewriter_.IsGrafted(row)) continue;
+    if (write == nullptr || Contains(dropped_trees_, row.tree)) continue;
+    if (!row.is_locked && !IsTreeOwned(row.tree)) engine_.row_locks.RecordUnlockedWrite(row.tree);
+    if (prewriter_.IsGrafted(row)) continue;
     is_schema_change |= row.tree <= kCatalogTree;
     const bool is_same_tree = !tree_writes_.empty() && tree_writes_.back().tree == row.tree;
     const PageId root = is_same_tree ? tree_writes_.back().root : GetLatestRoot(row.tree);
@@ -152,7 +154,7 @@ void SessionTransaction::RecordObservationsInRowLocks(size_t first_index) {
 }
 
 void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
-  RowLocks::Releaser releaser(engine_.row_locks, owner_);
+  RowLocks::Releaser releaser(engine_.row_locks, owner_, last_commit_lsn_);
   // Oldest first, since those have had the longest time to collect waiters.
   const std::span<WriteSet::Row> rows = write_set_.GetRows();
   for (size_t index = savepoint.locked_row_count; index < locked_rows_.size(); ++index) {

@@ -49,10 +49,25 @@ bool SessionTransaction::LockAndGetSameRow(TreeId tree, std::string_view key, bo
     RollbackToPosition(position);
     return false;
   }
+  const Lsn earlier_observed_lsn = observed_lsn_;
   const bool is_present = LockAndGetRow(row, isolation_, value);
-  if (was_owned || isolation_ == Isolation::kRepeatableRead || !WasDeletedSinceSnapshot(row)) return is_present;
+  if (was_owned || isolation_ == Isolation::kRepeatableRead) return is_present;
+  // To clients, a commit holds its locks until it is durable. Skipping its row therefore reveals nothing of it.
+  if (!may_wait && observed_lsn_ > std::max(earlier_observed_lsn, engine_.snapshots.GetVisibleLsn()) &&
+      (!is_present || !HasValueAtSnapshot(row, value))) {
+    RecordProbe("engine.undurable_row_skipped");
+    observed_lsn_ = earlier_observed_lsn;
+  } else if (!WasDeletedSinceSnapshot(row)) {
+    return is_present;
+  }
   RollbackToPosition(position);
   return false;
+}
+
+bool SessionTransaction::HasValueAtSnapshot(const WriteSet::Row& row, std::string_view value) {
+  std::string snapshot_value;
+  return ReadEntry(GetStatementSnapshot(), visible_write_count_, row.tree, row.key, snapshot_value) &&
+         snapshot_value == value;
 }
 
 bool SessionTransaction::LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) {
@@ -213,9 +228,12 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
   return row;
 }
 
+bool SessionTransaction::IsTreeOwned(TreeId tree) const {
+  return Covers(exclusive_trees_, {tree, TreeLockMode::kWriteExclusive}) || FindCreatedTree(tree) != nullptr;
+}
+
 bool SessionTransaction::NeedsRowLock(const WriteSet::Row& row) const {
-  return !deferred_.IsDeferring() && !row.is_locked &&
-         !Covers(exclusive_trees_, {row.tree, TreeLockMode::kWriteExclusive}) && FindCreatedTree(row.tree) == nullptr;
+  return !deferred_.IsDeferring() && !row.is_locked && !IsTreeOwned(row.tree);
 }
 
 void SessionTransaction::LockRow(WriteSet::Row& row) {
@@ -260,7 +278,8 @@ bool SessionTransaction::MayBeCommitted(WriteSet::Row& row) {
   if (row.hint.position.is_match) return true;
   const SharedLatch leaf = LatchNodeShared(engine_.pool, context_, GetLatestRoot(row.tree), row.key);
   row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
-  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
+  // A present row is observed once it is locked.
+  if (!row.hint.position.is_match) RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
   return row.hint.position.is_match;
 }
 
@@ -269,10 +288,16 @@ SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
   SharedLatch hinted_leaf = LockAndLatchByHint(row);
   SharedLatch leaf = hinted_leaf ? std::move(hinted_leaf) : LockAndLatchByDescent(row);
   row.hint = LeafHint(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));
-  // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
-  RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
-  RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
+  RecordObservation(std::max(GetLastChangeBound(row, leaf), engine_.row_locks.GetRecordedCommit(row.hash)));
   return leaf;
+}
+
+Lsn SessionTransaction::GetLastChangeBound(const WriteSet::Row& row, const SharedLatch& leaf) const {
+  // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
+  const Lsn leaf_lsn = leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed);
+  if (!row.is_locked || leaf_lsn <= observed_lsn_ || row.tree <= kCatalogTree) return leaf_lsn;
+  return std::min(leaf_lsn, std::max({engine_.row_locks.GetLastChangeBound(row.tree, row.hash),
+                                      engine_.tree_locks.GetReleasedLsn(row.tree), engine_.snapshots.GetSchemaLsn()}));
 }
 
 SharedLatch SessionTransaction::LockAndLatchByHint(WriteSet::Row& row) {

@@ -55,5 +55,94 @@ TEST_F(LockVisibilityTest, NextHolderSeesWhatAHolderWithoutACommitHasSeen) {
   }
 }
 
+constexpr uint64_t kRowCount = 20;
+
+// The rows share one leaf.
+void InsertDurableRows(TestServer& server, TreeId tree) {
+  const Lsn lsn = server.Run([&](Transaction& transaction) {
+    for (uint64_t number = 0; number < kRowCount; ++number) transaction.Insert(tree, MakeKey(number), "old");
+  });
+  server.engine->WaitForBarrier({.lsn = lsn}, kNoDeadline);
+}
+
+// Erases row 0 and updates row 1.
+Lsn ChangeLockedRows(TestServer& server, TreeId tree) {
+  return server.Run([&](Transaction& transaction) {
+    LockValue(transaction, tree, MakeKey(0));
+    transaction.Erase(tree, MakeKey(0));
+    LockValue(transaction, tree, MakeKey(1));
+    transaction.Put(tree, MakeKey(1), "new");
+  });
+}
+
+TEST_F(LockVisibilityTest, HolderObservesTheChangesOfItsRowAndNotThoseOfItsLeaf) {
+  options.cache_bytes = size_t{64} << 20;
+  RunTest([&] {
+    InsertDurableRows(*writer, tree);
+    storage->SetDurabilityPaused(true);
+    const Lsn lsn = ChangeLockedRows(*writer, tree);
+    for (uint64_t number = 0; number <= kRowCount; ++number) {
+      const auto holder = writer->Begin();
+      std::string value;
+      if (number < kRowCount) {
+        EXPECT_EQ(holder->LockAndGetIfPresent(tree, MakeKey(number), value), number > 0);
+      } else {
+        EXPECT_TRUE(holder->Insert(tree, MakeKey(number), "new"));
+      }
+      EXPECT_EQ(holder->TakeOutputBarrier().lsn >= lsn, number < 2) << "row " << number;
+    }
+  });
+}
+
+TEST_F(LockVisibilityTest, HolderObservesAChangeThatWasMadeWithoutARowLock) {
+  for (const bool locks_tree : {false, true}) {
+    RunTest([&] {
+      InsertDurableRows(*writer, tree);
+      storage->SetDurabilityPaused(true);
+      const Lsn lsn = writer->Run([&](Transaction& transaction) {
+        if (locks_tree) transaction.LockTree(tree, TreeLockMode::kWriteExclusive);
+        transaction.Put(tree, MakeKey(1), "new");
+      });
+      const auto holder = writer->Begin();
+      EXPECT_EQ(LockValue(*holder, tree, MakeKey(1)), "new");
+      EXPECT_EQ(holder->TakeOutputBarrier().lsn, lsn);
+    });
+  }
+}
+
+TEST_F(LockVisibilityTest, RowsOfAnUndurableCommitAreSkippedAsLocked) {
+  options.cache_bytes = size_t{64} << 20;
+  RunTest([&] {
+    InsertDurableRows(*writer, tree);
+    storage->SetDurabilityPaused(true);
+    const Lsn lsn = ChangeLockedRows(*writer, tree);
+    const auto worker = writer->Begin();
+    std::string value;
+    EXPECT_EQ(CountEntries(*worker, tree), kRowCount);
+    EXPECT_FALSE(worker->TryLockAndGetSameEntry(tree, MakeKey(0), value));
+    EXPECT_FALSE(worker->TryLockAndGetSameEntry(tree, MakeKey(1), value));
+    EXPECT_TRUE(worker->TryLockAndGetSameEntry(tree, MakeKey(2), value));
+    EXPECT_LT(worker->TakeOutputBarrier().lsn, lsn);
+
+    storage->MakeDurable();
+    EXPECT_TRUE(worker->TryLockAndGetSameEntry(tree, MakeKey(1), value));
+    EXPECT_EQ(value, "new");
+  });
+}
+
+TEST_F(LockVisibilityTest, UnchangedRowIsNotSkippedBesideAnUndurableCommit) {
+  RunTest([&] {
+    InsertDurableRows(*writer, tree);
+    storage->SetDurabilityPaused(true);
+    // Without a row lock, so that every holder observes the leaf's last commit.
+    const Lsn lsn = writer->Run([&](Transaction& transaction) { transaction.Put(tree, MakeKey(1), "new"); });
+    const auto worker = writer->Begin();
+    std::string value;
+    EXPECT_EQ(CountEntries(*worker, tree), kRowCount);
+    EXPECT_TRUE(worker->TryLockAndGetSameEntry(tree, MakeKey(2), value));
+    EXPECT_EQ(worker->TakeOutputBarrier().lsn, lsn);
+  });
+}
+
 }  // namespace
 }  // namespace hexad::engine
