@@ -10,4 +10,5 @@ it built the older version, and cached it. The successor itself, and any replica
 **Fix.** A data chunk raises its segment's position before the commit LSN covers it. So a read skips storage only if the initialization is above that position.
 Batched reads always ask a copy, and were right.
 
-**Test.** `LogPathTest.ReadIncludesRecordsThatArrivedAsDataChunks`, and the deliberate bug `indexed_page_skips_storage`.
+**Test.** `LogPathTest.ReadIncludesRecordsThatArrivedAsDataChunks`, and the deliberate bug `indexed_page_skips_storage`. The random seeds' replicas
+seldom lag by different amounts. `LaggingReplicasTest` makes them: 23 of 40 seeds detect the deliberate bug, and 900 found no other.

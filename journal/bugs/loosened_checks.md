@@ -32,6 +32,10 @@ A later review found these:
 | The catch-up on slow disks, and the small spool | One seed | Four, as when they were expected failures |
 | `KnownIssue.OverloadTimesOutEveryCommit` | A violation on some seeds | One on every seed: ten commits time out for each that is acknowledged |
 
+Two reports could not be reproduced. `quorum/node_failure_during_catch_up_stops_writes`, whose set-up had failed once, passed four runs on a loaded machine.
+An update of 20,000 rows with a small `redo_memory` was said never to complete under overload. With the lowest, 8 MiB, 51 of 51 updates of 28 MB committed within 2.7 s, beside a closed-loop
+ledger on four cores, on both commit paths and through a site's failure.
+
 ## Errors in the simulator
 
 `ErrorChecker` has a condition for each SQLSTATE. Each random seed ends with 300 ms of load on the recovered cluster, in which no

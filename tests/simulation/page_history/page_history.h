@@ -27,6 +27,7 @@ class PageHistory {
   static PageId GetPageId(size_t index) {
     return {static_cast<SegmentId>(index % kSegmentCount), static_cast<PageIndex>(1 + index / kSegmentCount)};
   }
+  static size_t GetIndex(PageId page_id) { return size_t{page_id.index - 1} * kSegmentCount + page_id.segment; }
 
   [[nodiscard]] const std::vector<State>& GetStates() const { return states_; }
   // Forgets the states after that one.
