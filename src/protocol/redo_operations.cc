@@ -1,11 +1,10 @@
 #include "protocol/redo_operations.h"
 
 #include <algorithm>
-#include <array>
 #include <cstring>
-#include <initializer_list>
 
 #include "protocol/operation_reader.h"
+#include "protocol/operation_writer.h"
 #include "protocol/slotted_page.h"
 #include "runtime/check.h"
 
@@ -14,73 +13,55 @@ namespace {
 
 using Code = RedoOperationCode;
 
-char* EncodeNumber(char* output, size_t number) {
-  // Saturates at a value that no operation accepts, because the encoding would wrap.
-  number = std::min(number, kPagePayloadBytes + 1);
-  if (number >= 0x80) {
-    *output++ = static_cast<char>(number | 0x80);
-    number >>= 7;
-  }
-  *output++ = static_cast<char>(number);
-  return output;
-}
-
-void AppendOperation(std::string& operations, Code code, std::initializer_list<size_t> numbers) {
-  std::array<char, 9> buffer;
-  char* end = buffer.data();
-  *end++ = static_cast<char>(code);
-  for (const size_t number : numbers) end = EncodeNumber(end, number);
-  operations.append(buffer.data(), end - buffer.data());
-}
-
-void AppendString(std::string& operations, std::string_view bytes) {
-  std::array<char, 2> buffer;
-  operations.append(buffer.data(), EncodeNumber(buffer.data(), bytes.size()) - buffer.data());
-  operations.append(bytes);
+template <typename Add>
+void AppendOperations(std::string& operations, const Add& add) {
+  OperationWriter writer(std::move(operations));
+  add(writer);
+  operations = std::move(writer).TakeOperations();
 }
 
 // In the functions below, `undo` is null, or else receives the operation's inverse at its end.
 
-bool ApplyWrite(Page& page, size_t offset, std::string_view bytes, std::string* undo) {
+bool ApplyWrite(Page& page, size_t offset, std::string_view bytes, OperationWriter* undo) {
   if (offset + bytes.size() > kPagePayloadBytes) return false;
   char* const target = page.payload.data() + offset;
-  if (undo != nullptr) AppendWriteBytes(*undo, offset, {target, bytes.size()});
+  if (undo != nullptr) undo->AddWriteBytes(offset, {target, bytes.size()});
   if (!bytes.empty()) std::memmove(target, bytes.data(), bytes.size());
   return true;
 }
 
-bool ApplyInsert(Page& page, size_t index, size_t count, OperationReader& reader, std::string* undo) {
+bool ApplyInsert(Page& page, size_t index, size_t count, OperationReader& reader, OperationWriter* undo) {
   OperationReader cells = reader;
   size_t total_cell_bytes = 0;
   for (size_t cell = 0; cell < count && reader.IsValid(); ++cell) total_cell_bytes += reader.ReadString().size();
   if (!reader.IsValid() || !InsertSlots(page, index, count, total_cell_bytes)) return false;
   for (size_t cell = 0; cell < count; ++cell) FillCell(page, index + cell, cells.ReadString());
-  if (undo != nullptr) AppendRemoveCells(*undo, index, count);
+  if (undo != nullptr) undo->AddRemoveCells(index, count);
   return true;
 }
 
-bool ApplyRemove(Page& page, size_t index, size_t count, std::string* undo) {
+bool ApplyRemove(Page& page, size_t index, size_t count, OperationWriter* undo) {
   if (undo != nullptr) {
     if (index + count > GetCellCount(page)) return false;
-    AppendOperation(*undo, Code::kInsertCells, {index, count});
-    for (size_t cell = 0; cell < count; ++cell) AppendString(*undo, GetCell(page, index + cell));
+    undo->BeginInsertCells(index, count);
+    for (size_t cell = 0; cell < count; ++cell) undo->AddCell(GetCell(page, index + cell));
   }
   return RemoveCells(page, index, count);
 }
 
 bool ApplySplice(Page& page, size_t index, size_t offset, size_t removed_bytes, std::string_view bytes,
-                 std::string* undo) {
+                 OperationWriter* undo) {
   if (undo != nullptr) {
     if (index >= GetCellCount(page) || offset + removed_bytes > GetCell(page, index).size() ||
         bytes.size() > kPagePayloadBytes) {
       return false;
     }
-    AppendSpliceCell(*undo, index, offset, bytes.size(), GetCell(page, index).substr(offset, removed_bytes));
+    undo->AddSpliceCell(index, offset, bytes.size(), GetCell(page, index).substr(offset, removed_bytes));
   }
   return SpliceCell(page, index, offset, removed_bytes, bytes);
 }
 
-bool ApplyNextOperation(OperationReader& reader, Page& page, std::string* undo) {
+bool ApplyNextOperation(OperationReader& reader, Page& page, OperationWriter* undo) {
   const auto code = static_cast<Code>(reader.ReadByte());
   const size_t position = reader.ReadNumber();
   switch (code) {
@@ -145,21 +126,21 @@ size_t SkipNextOperation(OperationReader& reader) {
   }
 }
 
-bool ApplyToPayload(std::string_view operations, Page& page, std::string* undo) {
+bool ApplyToPayload(std::string_view operations, Page& page, OperationWriter* undo) {
   if (InitializesPage(operations)) {
     page.payload.fill(0);
     operations.remove_prefix(1);
   }
   OperationReader reader(operations);
   while (!reader.IsAtEnd()) {
-    const size_t old_undo_bytes = undo != nullptr ? undo->size() : 0;
+    const size_t old_undo_bytes = undo != nullptr ? undo->GetOperations().size() : 0;
     if (!ApplyNextOperation(reader, page, undo) || !reader.IsValid()) return false;
-    if (old_undo_bytes > 0) std::rotate(undo->begin(), undo->begin() + old_undo_bytes, undo->end());
+    if (old_undo_bytes > 0) undo->MoveSuffixToFront(old_undo_bytes);
   }
   return true;
 }
 
-absl::Status ApplyRecord(const RedoRecord& record, Page& page, std::string* undo) {
+absl::Status ApplyRecord(const RedoRecord& record, Page& page, OperationWriter* undo) {
   if (record.page_version != page.version && !InitializesPage(record.operations)) [[unlikely]] {
     return MakeError(absl::StatusCode::kDataLoss,
                      "record {} for page {}:{} expects page version {}, but the page has version {} at LSN {}",
@@ -176,39 +157,38 @@ absl::Status ApplyRecord(const RedoRecord& record, Page& page, std::string* undo
 
 }  // namespace
 
-void AppendInitialize(std::string& operations) { operations.push_back(static_cast<char>(Code::kInitialize)); }
+void AppendInitialize(std::string& operations) {
+  AppendOperations(operations, [](OperationWriter& writer) { writer.AddInitialize(); });
+}
 
 void AppendWriteBytes(std::string& operations, size_t offset, std::string_view bytes) {
-  AppendOperation(operations, Code::kWriteBytes, {offset, bytes.size()});
-  operations.append(bytes);
+  AppendOperations(operations, [&](OperationWriter& writer) { writer.AddWriteBytes(offset, bytes); });
 }
 
 void AppendMoveBytes(std::string& operations, size_t target_offset, size_t source_offset, size_t size) {
-  AppendOperation(operations, Code::kMoveBytes, {target_offset, source_offset, size});
+  AppendOperations(operations,
+                   [&](OperationWriter& writer) { writer.AddMoveBytes(target_offset, source_offset, size); });
 }
 
 void AppendInsertCell(std::string& operations, size_t index, std::string_view cell) {
-  AppendOperation(operations, Code::kInsertCell, {index, cell.size()});
-  operations.append(cell);
+  AppendOperations(operations, [&](OperationWriter& writer) { writer.AddInsertCell(index, cell); });
 }
 
 void AppendInsertCells(std::string& operations, size_t index, std::span<const std::string_view> cells) {
-  AppendOperation(operations, Code::kInsertCells, {index, cells.size()});
-  for (const std::string_view cell : cells) AppendString(operations, cell);
+  AppendOperations(operations, [&](OperationWriter& writer) {
+    writer.BeginInsertCells(index, cells.size());
+    for (const std::string_view cell : cells) writer.AddCell(cell);
+  });
 }
 
 void AppendRemoveCells(std::string& operations, size_t index, size_t count) {
-  AppendOperation(operations, Code::kRemoveCells, {index, count});
+  AppendOperations(operations, [&](OperationWriter& writer) { writer.AddRemoveCells(index, count); });
 }
 
 void AppendSpliceCell(std::string& operations, size_t index, size_t offset, size_t removed_bytes,
                       std::string_view bytes) {
-  if (removed_bytes == bytes.size()) {
-    AppendOperation(operations, Code::kOverwriteCell, {index, offset, bytes.size()});
-  } else {
-    AppendOperation(operations, Code::kSpliceCell, {index, offset, removed_bytes, bytes.size()});
-  }
-  operations.append(bytes);
+  AppendOperations(operations,
+                   [&](OperationWriter& writer) { writer.AddSpliceCell(index, offset, removed_bytes, bytes); });
 }
 
 bool InitializesPage(std::string_view operations) {
@@ -225,14 +205,16 @@ bool AreOperationsWellFormed(std::string_view operations) {
 
 absl::Status ApplyRedo(const RedoRecord& record, Page& page) { return ApplyRecord(record, page, nullptr); }
 
-absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, std::string& undo) {
+[[gnu::flatten]] absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, OperationWriter& undo) {
   return ApplyRecord(record, page, &undo);
 }
 
 bool ApplyOperations(std::string_view operations, Page& page) { return ApplyToPayload(operations, page, nullptr); }
 
 bool ApplyInvertibly(std::string_view operations, Page& page, std::string& undo) {
-  return ApplyToPayload(operations, page, &undo);
+  bool is_applied = false;
+  AppendOperations(undo, [&](OperationWriter& writer) { is_applied = ApplyToPayload(operations, page, &writer); });
+  return is_applied;
 }
 
 }  // namespace hexad

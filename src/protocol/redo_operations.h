@@ -15,6 +15,8 @@
 
 namespace hexad {
 
+class OperationWriter;
+
 // These values are stored on disk.
 enum class RedoOperationCode : uint8_t {
   kInitialize = 1,
@@ -52,8 +54,8 @@ bool AreOperationsWellFormed(std::string_view operations);
 // the page's chain or is malformed, after which the page's contents are unspecified. Safe on arbitrary input.
 absl::Status ApplyRedo(const RedoRecord& record, Page& page);
 
-// ApplyRedo that also prepends the inverse of `record` to `undo`, as ApplyInvertibly does. On a replica.
-absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, std::string& undo);
+// ApplyRedo that also prepends the inverse of `record` to `undo`, as ApplyInvertibly does.
+absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, OperationWriter& undo);
 
 // The functions below change only the payload, and return false where ApplyRedo would find the record malformed.
 

@@ -13,7 +13,7 @@ namespace {
 
 using State = Descent::State;
 
-constexpr size_t kHeadBytes = 16;
+constexpr size_t kHeadBytes = Descent::kKeyPaddingBytes;
 // Covers the levels of any tree, and a few attempts at a latched node. A replica's pages may be at different log
 // positions, so their pointers can form a cycle.
 constexpr size_t kMaxRoundCount = 24;
@@ -21,10 +21,10 @@ constexpr size_t kMaxRoundCount = 24;
 // holds for serial numbers, and not for keys that have several long columns.
 constexpr uint64_t kMaxInterpolatedRange = uint64_t{1} << 24;
 constexpr int32_t kStepGrowthFactor = 4;
-constexpr int32_t kUnlimitedStep = kPageBytes;
+constexpr int32_t kMaxStep = kPageBytes;
 // With this few searches, memory latency limits them and not its bandwidth, so each also prefetches the pivot after
 // next.
-constexpr size_t kMaxLatencyBoundCount = 4;
+constexpr size_t kMaxLatencyBoundCount = 3;
 
 constexpr std::array<__uint128_t, kHeadBytes + 1> kHeadMasks = [] {
   std::array<__uint128_t, kHeadBytes + 1> masks{};
@@ -55,7 +55,7 @@ bool IsParentUnchanged(const Descent& descent) {
 
 // 16 bytes must be readable at the start of `padded_key`.
 BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view padded_key) {
-  const char* const bytes = &*padded_key.begin();
+  const char* const bytes = padded_key.data();
   const KeyHead head = KeyHead{LoadOrderedWord(bytes)} << 64 | LoadOrderedWord(bytes + sizeof(uint64_t));
   return head & kHeadMasks[std::min(padded_key.size(), kHeadBytes)];
 }
@@ -65,45 +65,40 @@ BatchDescender::KeyHead BatchDescender::LoadCellHead(const Page& node, size_t in
 }
 
 void BatchDescender::AddDescent(Descent& descent) {
-  std::array<char, kHeadBytes> bytes{};
-  descent.key.copy(bytes.data(), bytes.size());
-  searches_.push_back(
-      {.head = LoadHead({bytes.data(), bytes.size()}), .descent = &descent, .is_rightmost = descent.parent == nullptr});
+  Search& search = searches_.emplace_back();
+  search.head = LoadHead(descent.key);
+  search.descent = &descent;
+  search.is_rightmost = descent.parent == nullptr;
 }
 
 [[gnu::flatten]] void BatchDescender::RunDescents(BufferPool& pool, LoopIndex loop) {
   ABSL_ANNOTATE_IGNORE_READS_BEGIN();
-  for (Search& search : searches_) running_.push_back(&search);
-  if (narrowing_.size() < searches_.size()) narrowing_.resize(searches_.size());
-  for (size_t round = 0; round < kMaxRoundCount && !running_.empty(); ++round) {
-    for (Search* const search : running_) PrefetchNode(pool, *search);
-    entered_.clear();
-    size_t narrowing_count = 0;
-    for (Search* const search : running_) {
+  const size_t search_count = searches_.size();
+  if (lists_.size() < 4 * search_count) lists_.resize(4 * search_count);
+  Search** const running = lists_.data();
+  Search** const entered = running + search_count;
+  Search** const predicted = entered + search_count;
+  Search** const unpredicted = predicted + search_count;
+  Search** running_end = running;
+  for (Search& search : searches_) *running_end++ = &search;
+  for (size_t round = 0; round < kMaxRoundCount && running_end != running; ++round) {
+    for (Search* const search : std::span(running, running_end)) PrefetchNode(pool, *search);
+    Search** entered_end = entered;
+    Search** predicted_end = predicted;
+    Search** unpredicted_end = unpredicted;
+    for (Search* const search : std::span(running, running_end)) {
       if (!EnterNode(pool, loop, *search)) continue;
-      entered_.push_back(search);
-      if (search->begin < search->end) narrowing_[narrowing_count++] = search;
+      *entered_end++ = search;
+      if (search->count > 0) *(search->max_step > 0 ? predicted_end : unpredicted_end)++ = search;
     }
-    while (narrowing_count > 0) {
-      const std::span<Search* const> searches(narrowing_.data(), std::exchange(narrowing_count, 0));
-      for (Search* const search : searches) {
-        NarrowRange(*search);
-        narrowing_[narrowing_count] = search;
-        narrowing_count += search->begin < search->end ? 1 : 0;
-      }
-      if (narrowing_count > kMaxLatencyBoundCount) continue;
-      for (const Search* const search : searches.first(narrowing_count)) {
-        PrefetchLine(GetCellAddress(*search->node, (search->begin + search->pivot) / 2));
-        PrefetchLine(GetCellAddress(*search->node, (search->pivot + 1 + search->end) / 2));
-      }
-    }
-    for (Search* const search : entered_) {
+    SearchNodes({predicted, predicted_end}, {unpredicted, unpredicted_end});
+    for (Search* const search : std::span(entered, entered_end)) {
       search->level == 0 ? LeaveLeaf(pool, loop, *search) : LeaveInnerNode(pool, *search);
     }
-    std::erase_if(running_, [](const Search* search) { return search->descent->state != State::kRunning; });
+    running_end = std::remove_if(running, running_end,
+                                 [](const Search* search) { return search->descent->state != State::kRunning; });
   }
-  for (const Search* const search : running_) search->descent->state = State::kFinished;
-  running_.clear();
+  for (const Search* const search : std::span(running, running_end)) search->descent->state = State::kFinished;
   searches_.clear();
   ABSL_ANNOTATE_IGNORE_READS_END();
 }
@@ -149,13 +144,13 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   search.node = &node;
   search.latch_version = *latch_version;
   search.begin = 0;
-  search.end = search.cell_count;
+  search.count = search.cell_count;
   search.is_match = false;
   const bool is_predicted = search.predicted_fraction >= 0;
-  search.max_step = is_predicted ? 1 : kUnlimitedStep;
+  search.max_step = is_predicted ? 1 : 0;
   const float fraction = is_predicted ? search.predicted_fraction : 0.5F;
-  const auto pivot = static_cast<int32_t>(fraction * static_cast<float>(search.end));
-  SetPivot(search, std::max(std::min(pivot, search.end - 1), 0));
+  const auto pivot = static_cast<int32_t>(fraction * static_cast<float>(search.count));
+  SetPivot(search, std::max(std::min(pivot, search.count - 1), 0));
   return true;
 }
 
@@ -179,6 +174,7 @@ void BatchDescender::SetPivot(Search& search, int32_t pivot) {
   PrefetchLine(search.pivot_cell + kHeadBytes);
 }
 
+template <bool kIsPredicted>
 void BatchDescender::NarrowRange(Search& search) {
   const std::string_view pivot_key = GetUncheckedKey(search.pivot_cell);
   const KeyHead pivot_head = LoadHead(pivot_key);
@@ -189,16 +185,46 @@ void BatchDescender::NarrowRange(Search& search) {
     const int order = CompareKeys(pivot_key, search.descent->key);
     if (order == 0) {
       search.is_match = true;
-      search.begin = search.end = pivot;
+      search.begin = pivot;
+      search.count = 0;
       return;
     }
     less_mask = -static_cast<int32_t>(order < 0);
   }
-  search.begin += (pivot + 1 - search.begin) & less_mask;
-  search.end = pivot + ((search.end - pivot) & less_mask);
-  const int32_t middle = (search.begin + search.end) >> 1;
-  SetPivot(search, std::min(std::max(middle, pivot - search.max_step), pivot + search.max_step));
-  search.max_step = std::min(search.max_step * kStepGrowthFactor, kUnlimitedStep);
+  const int32_t lower_count = pivot - search.begin;
+  search.begin += (lower_count + 1) & less_mask;
+  if constexpr (kIsPredicted) {
+    search.count = lower_count + ((search.count - 2 * lower_count - 1) & less_mask);
+    const int32_t middle = search.begin + (search.count >> 1);
+    SetPivot(search, std::min(std::max(middle, pivot - search.max_step), pivot + search.max_step));
+    search.max_step = std::min(search.max_step * kStepGrowthFactor, kMaxStep);
+  } else {
+    search.count = (search.count + less_mask) >> 1;
+    SetPivot(search, search.begin + (search.count >> 1));
+  }
+}
+
+template <bool kIsPredicted>
+std::span<BatchDescender::Search*> BatchDescender::NarrowRanges(std::span<Search*> searches) {
+  size_t remaining_count = 0;
+  for (Search* const search : searches) {
+    NarrowRange<kIsPredicted>(*search);
+    searches[remaining_count] = search;
+    remaining_count += search->count != 0 ? 1 : 0;
+  }
+  return searches.first(remaining_count);
+}
+
+void BatchDescender::SearchNodes(std::span<Search*> predicted, std::span<Search*> unpredicted) {
+  while (!predicted.empty() || !unpredicted.empty()) {
+    unpredicted = NarrowRanges<false>(unpredicted);
+    predicted = NarrowRanges<true>(predicted);
+    if (unpredicted.size() > kMaxLatencyBoundCount) continue;
+    for (const Search* const search : unpredicted) {
+      PrefetchLine(GetCellAddress(*search->node, search->begin + (search->count >> 2)));
+      PrefetchLine(GetCellAddress(*search->node, search->pivot + 1 + ((search->count - 1) >> 2)));
+    }
+  }
 }
 
 void BatchDescender::LeaveInnerNode(BufferPool& pool, Search& search) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -17,7 +18,9 @@ namespace hexad::engine {
 struct Descent {
   enum class State : uint8_t { kRunning, kMissing, kFinished };
 
-  // At most kMaxKeyBytes.
+  static constexpr size_t kKeyPaddingBytes = 16;
+
+  // At most kMaxKeyBytes, and followed by kKeyPaddingBytes of readable memory.
   std::string_view key;
   // The next node. In the state kMissing it has to be loaded, after which the descent can run again.
   PageId page_id;
@@ -51,10 +54,11 @@ class BatchDescender {
     const Page* node = nullptr;
     // The cell at `pivot`, which has been prefetched.
     const char* pivot_cell = nullptr;
+    // The range of cells that is left.
     int32_t begin = 0;
-    int32_t end = 0;
+    int32_t count = 0;
     int32_t pivot = 0;
-    // How far the next pivot may be from this one. It is small only after a predicted position.
+    // How far the next pivot may be from this one. Zero without a predicted position.
     int32_t max_step = 0;
     Descent* descent = nullptr;
     Frame* frame = nullptr;
@@ -78,17 +82,20 @@ class BatchDescender {
   static void EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Search& search);
   static void SetPivot(Search& search, int32_t pivot);
   // Compares the key with the pivot, and chooses the next one.
+  template <bool kIsPredicted>
   static void NarrowRange(Search& search);
+  // Does that for each search, and returns those that have a range left.
+  template <bool kIsPredicted>
+  static std::span<Search*> NarrowRanges(std::span<Search*> searches);
+  static void SearchNodes(std::span<Search*> predicted, std::span<Search*> unpredicted);
   static void LeaveInnerNode(BufferPool& pool, Search& search);
   static void PredictPositionInChild(Search& search, size_t child_index);
   static void LeaveLeaf(BufferPool& pool, LoopIndex loop, Search& search);
   static void FinishDescent(Descent& descent, const LeafHint& hint, const Page& leaf);
 
   std::vector<Search> searches_;
-  // Subsets of `searches_`: those whose descents are running, that are in a node, and that have a range left in it.
-  std::vector<Search*> running_;
-  std::vector<Search*> entered_;
-  std::vector<Search*> narrowing_;
+  // Memory for the subsets of `searches_`.
+  std::vector<Search*> lists_;
 };
 
 }  // namespace hexad::engine

@@ -1,10 +1,11 @@
 #include "engine/btree/node_edits.h"
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 
+#include "engine/btree/key_order.h"
 #include "protocol/checksum.h"
-#include "protocol/redo_operations.h"
 
 namespace hexad::engine {
 namespace {
@@ -19,7 +20,26 @@ constexpr size_t kOverwriteOverheadBytes = 4;
 size_t GetStoredBytes(const EditedCell& cell) { return cell.cell.size() + kSlotBytes; }
 
 size_t CountCommonPrefix(std::string_view left, std::string_view right) {
-  return std::ranges::mismatch(left, right).in1 - left.begin();
+  const size_t max_count = std::min(left.size(), right.size());
+  size_t count = 0;
+  for (; count + sizeof(uint64_t) <= max_count; count += sizeof(uint64_t)) {
+    const uint64_t difference = LoadOrderedWord(&left[count]) ^ LoadOrderedWord(&right[count]);
+    if (difference != 0) return count + std::countl_zero(difference) / 8;
+  }
+  while (count < max_count && left[count] == right[count]) ++count;
+  return count;
+}
+
+size_t CountCommonSuffix(std::string_view left, std::string_view right) {
+  const size_t max_count = std::min(left.size(), right.size());
+  size_t count = 0;
+  for (; count + sizeof(uint64_t) <= max_count; count += sizeof(uint64_t)) {
+    const uint64_t difference = LoadOrderedWord(&left[left.size() - count - sizeof(uint64_t)]) ^
+                                LoadOrderedWord(&right[right.size() - count - sizeof(uint64_t)]);
+    if (difference != 0) return count + std::countr_zero(difference) / 8;
+  }
+  while (count < max_count && left[left.size() - count - 1] == right[right.size() - count - 1]) ++count;
+  return count;
 }
 
 // How far to fill a node of a bulk insertion that starts with `cells`. Later keys fall between sparse ones, such as
@@ -141,45 +161,52 @@ void ChooseSplitPoints(const Page& node, std::span<const EditedCell> cells, std:
   piece_ends.push_back(cells.size());
 }
 
+// Most leaves of a commit have one edit.
 std::string_view NodeEncoder::EncodeEdits(const Page& node, std::span<const CellEdit> edits) {
-  operations_.clear();
-  AppendEdits(node, edits, 0);
-  return operations_;
+  writer_.Clear();
+  if (edits.size() == 1 && edits[0].kind == Kind::kReplace) {
+    AppendReplacement(edits[0].index, GetCell(node, edits[0].index), edits[0].cell);
+  } else if (edits.size() == 1 && edits[0].kind == Kind::kInsert) {
+    AppendInsertion(edits[0].index, edits);
+  } else {
+    AppendEdits(node, edits, 0);
+  }
+  return writer_.GetOperations();
 }
 
 std::string_view NodeEncoder::EncodePiece(const Page& node, std::span<const CellEdit> edits,
                                           std::span<const EditedCell> cells, size_t begin, size_t end) {
-  operations_.clear();
+  writer_.Clear();
   const size_t old_begin = cells[begin].old_index;
   const size_t old_end = end < cells.size() ? cells[end].old_index : GetCellCount(node);
   const size_t edit_begin = cells[begin].edit_index;
   const size_t edit_end = end < cells.size() ? cells[end].edit_index : edits.size();
-  if (old_end < GetCellCount(node)) AppendRemoveCells(operations_, old_end, GetCellCount(node) - old_end);
-  if (old_begin > 0) AppendRemoveCells(operations_, 0, old_begin);
+  if (old_end < GetCellCount(node)) writer_.AddRemoveCells(old_end, GetCellCount(node) - old_end);
+  if (old_begin > 0) writer_.AddRemoveCells(0, old_begin);
   AppendEdits(node, edits.subspan(edit_begin, edit_end - edit_begin), old_begin);
-  return operations_;
+  return writer_.GetOperations();
 }
 
 std::string_view NodeEncoder::EncodeNewNode(size_t level, std::span<const EditedCell> cells) {
-  operations_.clear();
-  AppendInitialize(operations_);
+  writer_.Clear();
+  writer_.AddInitialize();
   if (level > 0) AppendLevel(level);
   AppendInsertion(0, cells);
-  return operations_;
+  return writer_.GetOperations();
 }
 
 std::string_view NodeEncoder::EncodeRoot(const Page& root, size_t level, std::span<const EditedCell> cells) {
-  operations_.clear();
-  AppendRemoveCells(operations_, 0, GetCellCount(root));
+  writer_.Clear();
+  writer_.AddRemoveCells(0, GetCellCount(root));
   AppendLevel(level);
   AppendInsertion(0, cells);
-  return operations_;
+  return writer_.GetOperations();
 }
 
 std::string_view NodeEncoder::EncodeInsertion(size_t index, std::span<const EditedCell> cells) {
-  operations_.clear();
+  writer_.Clear();
   AppendInsertion(index, cells);
-  return operations_;
+  return writer_.GetOperations();
 }
 
 // Two passes, the first for the edits that free space, so that the page is never overfull in between.
@@ -195,7 +222,7 @@ void NodeEncoder::AppendEdits(const Page& node, std::span<const CellEdit> edits,
       };
       if (edit.kind == Kind::kRemove) {
         while (continues_run(edit.index + end - begin)) ++end;
-        if (!is_growth_pass) AppendRemoveCells(operations_, index, end - begin);
+        if (!is_growth_pass) writer_.AddRemoveCells(index, end - begin);
         removed_count += end - begin;
       } else if (edit.kind == Kind::kReplace) {
         const std::string_view old_cell = GetCell(node, edit.index);
@@ -212,38 +239,37 @@ void NodeEncoder::AppendEdits(const Page& node, std::span<const CellEdit> edits,
 // Aligns the cells at their ends, where what follows a resized field is equal, and overwrites the differences before
 // that. A row whose stamp and one column changed thus costs those bytes, however far apart they are.
 void NodeEncoder::AppendReplacement(size_t index, std::string_view old_cell, std::string_view new_cell) {
-  const size_t suffix_bytes =
-      std::mismatch(old_cell.rbegin(), old_cell.rend(), new_cell.rbegin(), new_cell.rend()).first - old_cell.rbegin();
+  const size_t suffix_bytes = CountCommonSuffix(old_cell, new_cell);
   old_cell.remove_suffix(suffix_bytes);
   new_cell.remove_suffix(suffix_bytes);
   const size_t common_size = std::min(old_cell.size(), new_cell.size());
 
   size_t begin = CountCommonPrefix(old_cell, new_cell);
   for (size_t offset = begin; offset < common_size; ++offset) {
+    if (old_cell[offset] != new_cell[offset]) continue;
     const size_t equal_bytes = CountCommonPrefix(old_cell.substr(offset), new_cell.substr(offset));
     if (equal_bytes > kOverwriteOverheadBytes) {
-      AppendSpliceCell(operations_, index, begin, offset - begin, new_cell.substr(begin, offset - begin));
+      writer_.AddSpliceCell(index, begin, offset - begin, new_cell.substr(begin, offset - begin));
       begin = offset + equal_bytes;
     }
     offset += equal_bytes;
   }
-  AppendSpliceCell(operations_, index, begin, old_cell.size() - begin, new_cell.substr(begin));
+  writer_.AddSpliceCell(index, begin, old_cell.size() - begin, new_cell.substr(begin));
 }
 
 void NodeEncoder::AppendLevel(size_t level) {
   const auto level_byte = static_cast<char>(level);
-  AppendWriteBytes(operations_, kLevelOffset, {&level_byte, 1});
+  writer_.AddWriteBytes(kLevelOffset, {&level_byte, 1});
 }
 
 template <typename Cells>
 void NodeEncoder::AppendInsertion(size_t index, const Cells& cells) {
   if (cells.size() == 1) {
-    AppendInsertCell(operations_, index, cells.front().cell);
+    writer_.AddInsertCell(index, cells.front().cell);
     return;
   }
-  cell_views_.clear();
-  for (const auto& cell : cells) cell_views_.push_back(cell.cell);
-  AppendInsertCells(operations_, index, cell_views_);
+  writer_.BeginInsertCells(index, cells.size());
+  for (const auto& cell : cells) writer_.AddCell(cell.cell);
 }
 
 }  // namespace hexad::engine

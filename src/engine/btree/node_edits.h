@@ -3,11 +3,11 @@
 
 #include <cstdint>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "engine/btree/node.h"
+#include "protocol/operation_writer.h"
 
 namespace hexad::engine {
 
@@ -61,8 +61,7 @@ class NodeEncoder {
   template <typename Cells>
   void AppendInsertion(size_t index, const Cells& cells);
 
-  std::string operations_;
-  std::vector<std::string_view> cell_views_;
+  OperationWriter writer_;
 };
 
 }  // namespace hexad::engine

@@ -47,7 +47,7 @@ std::optional<PageId> TreeDirectory::FindRoot(SnapshotReader& reader, TreeId tre
   const std::optional<std::string> value = ReadTreeEntry(reader, TreeState::kLive, tree, snapshot);
   const std::optional<PageId> root = value ? std::optional(DecodePageId(*value)) : std::nullopt;
   if (const Lsn schema_lsn = snapshots_.GetSchemaLsn(); root && snapshot >= schema_lsn) {
-    if (std::exchange(cache.schema_lsn, schema_lsn) != schema_lsn) cache.roots.clear();
+    if (cache.schema_lsn != schema_lsn) cache = {.schema_lsn = schema_lsn};
     cache.roots.emplace(tree, *root);
   }
   return root;

@@ -8,6 +8,7 @@
 // a crash leaks nothing. A tree's root keeps its page id for life.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <optional>
 #include <string>
@@ -44,10 +45,14 @@ class TreeDirectory {
   // The root of a live tree in the latest schema, if `loop` has looked it up before.
   std::optional<PageId> FindCachedRoot(LoopIndex loop, TreeId tree) {
     if (tree <= kCatalogTree) return tree == kCatalogTree ? kCatalogRootPage : kDirectoryRootPage;
-    const RootCache& cache = caches_[loop];
+    RootCache& cache = caches_[loop];
     if (cache.schema_lsn != snapshots_.GetSchemaLsn()) return std::nullopt;
+    TreeLocation& recent = cache.recent_trees[tree % cache.recent_trees.size()];
+    if (recent.tree == tree) return recent.root;
     const auto entry = cache.roots.find(tree);
-    return entry == cache.roots.end() ? std::nullopt : std::optional(entry->second);
+    if (entry == cache.roots.end()) return std::nullopt;
+    recent = {tree, entry->second};
+    return entry->second;
   }
   std::optional<PageId> FindRoot(SnapshotReader& reader, TreeId tree, Lsn snapshot);
   static std::vector<TreeLocation> ListTrees(SnapshotReader& reader, TreeState state, Lsn snapshot);
@@ -68,6 +73,8 @@ class TreeDirectory {
   struct RootCache {
     Lsn schema_lsn;
     absl::flat_hash_map<TreeId, PageId> roots;
+    // Some entries of `roots`, which are found without hashing.
+    std::array<TreeLocation, 32> recent_trees;
   };
 
   void CommitEntry(const CallContext& context, TreeWrite write, absl::FunctionRef<void(AtomicWrite&)> describe_more);

@@ -51,6 +51,9 @@ void TreePlanner::DescribeWrites(BufferPool& pool, AtomicWrite& write, std::span
 }
 
 void TreePlanner::DescribeLeaves(std::span<const TreeWrite> writes) {
+  for (const TreeWrite& tree_write : writes.first(std::min(writes.size(), kPrefetchDistance))) {
+    pool_->GetFrames().PrefetchFrame(tree_write.hint.frame);
+  }
   Frame* leaf = nullptr;
   auto overflow_reference = overflow_references_.begin();
   for (size_t index = 0; index < writes.size(); ++index) {

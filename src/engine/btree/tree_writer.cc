@@ -5,7 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "engine/transaction/write_set.h"
+#include "engine/btree/key_order.h"
+#include "engine/transaction/key_hash.h"
 #include "runtime/fiber.h"
 
 namespace hexad::engine {
@@ -14,11 +15,34 @@ namespace {
 constexpr size_t kSearchesPerYield = 1024;
 constexpr size_t kRefreshesPerYield = 2048;
 constexpr size_t kMinLargeCommitLeafCount = 256;
+constexpr size_t kMaxInsertionSortCount = 24;
 // The redo of a write, beyond a new entry's key and value.
 constexpr size_t kEstimatedOverheadBytes = 16;
 
-bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
-  return left.tree != right.tree ? left.tree < right.tree : left.key < right.key;
+inline bool IsOrderedBefore(const TreeWrite& left, const TreeWrite& right) {
+  return left.tree != right.tree ? left.tree < right.tree : CompareKeys(left.key, right.key) < 0;
+}
+
+// Sorts indexes, and then moves each write once.
+void SortFewWrites(std::span<TreeWrite> writes) {
+  std::array<uint8_t, kMaxInsertionSortCount> order;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    size_t position = index;
+    for (; position > 0 && IsOrderedBefore(writes[index], writes[order[position - 1]]); --position) {
+      order[position] = order[position - 1];
+    }
+    order[position] = index;
+  }
+  for (size_t first = 0; first < writes.size(); ++first) {
+    if (order[first] == first) continue;
+    const TreeWrite first_write = writes[first];
+    size_t position = first;
+    for (; order[position] != first; position = std::exchange(order[position], position)) {
+      writes[position] = writes[order[position]];
+    }
+    writes[position] = first_write;
+    order[position] = position;
+  }
 }
 
 size_t CountLeaves(std::span<const TreeWrite> writes) {
@@ -33,6 +57,7 @@ size_t CountLeaves(std::span<const TreeWrite> writes) {
 // Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.
 void SortWrites(std::span<TreeWrite> writes) {
   constexpr size_t kMaxDirectSortCount = 256;
+  if (writes.size() <= kMaxInsertionSortCount) return SortFewWrites(writes);
   if (std::ranges::is_sorted(writes, IsOrderedBefore)) return;
   if (writes.size() <= kMaxDirectSortCount) {
     std::ranges::sort(writes, IsOrderedBefore);

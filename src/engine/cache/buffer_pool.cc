@@ -260,11 +260,12 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
     frames_.RecordLevel(frame);
     return;
   }
-  std::string& undo_operations = states_[loop].undo_operations;
-  undo_operations.clear();
+  OperationWriter& undo_operations = states_[loop].undo_operations;
+  undo_operations.Clear();
   const Lsn previous_lsn = frame.page->lsn;
   CheckRedoStatus(ApplyRedoInvertibly(record, *frame.page, undo_operations));
-  frame.undo_chain = undo_log_.AppendEntry(loop, record.lsn, previous_lsn, frame.undo_chain, undo_operations);
+  frame.undo_chain =
+      undo_log_.AppendEntry(loop, record.lsn, previous_lsn, frame.undo_chain, undo_operations.GetOperations());
   if (frame.is_partial) ObserveFrame(volume_, FrameEvent::kPartialFrameChanged, record.page, *frame.page);
 }
 

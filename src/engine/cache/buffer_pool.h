@@ -21,6 +21,7 @@
 #include "engine/cache/page_load.h"
 #include "engine/cache/undo_log.h"
 #include "engine/engine.h"
+#include "protocol/operation_writer.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::engine {
@@ -126,7 +127,7 @@ class BufferPool {
 
  private:
   struct LoopState {
-    std::string undo_operations;
+    OperationWriter undo_operations;
     // Of the commit that is being applied.
     std::vector<Frame*> committed_partial_frames;
     // Receives the reads of all compact frames. Volume::StartRead writes a page only just before its callback.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/btree/key_order.h"
+
 namespace hexad::engine {
 namespace {
 
@@ -17,7 +19,14 @@ void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string
     ForgetKeys();
     loan_.BorrowBuffers(loop, *this);
   }
-  descents_.push_back({{.key = keys_.CopyBytes(key), .page_id = root}, tree, hash, use});
+  char* const padded_key = keys_.Allocate(key.size() + Descent::kKeyPaddingBytes);
+  std::ranges::copy(key, padded_key);
+  KeyDescent& descent = descents_.emplace_back();
+  descent.key = {padded_key, key.size()};
+  descent.page_id = root;
+  descent.tree = tree;
+  descent.hash = hash;
+  descent.use = use;
   has_lock_hashes_ |= use == Use::kLock;
 }
 
@@ -33,7 +42,7 @@ absl::InlinedVector<uint64_t, 32> KeyPrefetcher::TakeLockHashes() {
 LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t hash) {
   for (size_t index = next_hint_index_; index < descents_.size(); ++index) {
     const KeyDescent& descent = descents_[index];
-    if (descent.hash != hash || descent.tree != tree || descent.key != key) continue;
+    if (descent.hash != hash || descent.tree != tree || !AreKeysEqual(descent.key, key)) continue;
     next_hint_index_ = index + 1;
     return descent.hint;
   }

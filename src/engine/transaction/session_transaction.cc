@@ -88,7 +88,7 @@ void SessionTransaction::CheckWriteAvailability() {
 }
 
 void SessionTransaction::Put(TreeId tree, std::string_view key, std::string_view value) {
-  AddWrite(AddRow(tree, key, HashKey(tree, key)), value, Erasure::kNone);
+  AddWrite(AddRow(tree, key), value, Erasure::kNone);
 }
 
 void SessionTransaction::PutNew(TreeId tree, std::string_view key, std::string_view value) {
@@ -97,11 +97,11 @@ void SessionTransaction::PutNew(TreeId tree, std::string_view key, std::string_v
 }
 
 void SessionTransaction::Erase(TreeId tree, std::string_view key) {
-  AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, Erasure::kDeletion);
+  AddWrite(AddRow(tree, key), {}, Erasure::kDeletion);
 }
 
 void SessionTransaction::EraseForKeyChange(TreeId tree, std::string_view key) {
-  AddWrite(AddRow(tree, key, HashKey(tree, key)), {}, Erasure::kKeyChange);
+  AddWrite(AddRow(tree, key), {}, Erasure::kKeyChange);
 }
 
 TreeId SessionTransaction::CreateTree() {
@@ -166,9 +166,9 @@ void SessionTransaction::CheckKeyIsWritable(std::string_view key) const {
   }
 }
 
-WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key, uint64_t hash) {
+WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key) {
   CheckKeyIsWritable(key);
-  return write_set_.FindOrAddRow(tree, key, hash);
+  return write_set_.FindOrAddRow(tree, key);
 }
 
 void SessionTransaction::AddWrite(WriteSet::Row& row, std::string_view value, Erasure erasure) {

@@ -157,7 +157,7 @@ class SessionTransaction final : public Transaction {
   [[nodiscard]] bool NeedsTreeLock(TreeLock lock) const;
   void CheckWritable() const;
   void CheckKeyIsWritable(std::string_view key) const;
-  WriteSet::Row& AddRow(TreeId tree, std::string_view key, uint64_t hash);
+  WriteSet::Row& AddRow(TreeId tree, std::string_view key);
   // Adds the row of a key that is about to be locked.
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
   // The transaction has created `tree` or locked it exclusively, and so takes no row locks in it.

@@ -221,7 +221,8 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
   const uint64_t hash = HashKey(tree, key);
   engine_.row_locks.PrefetchLock(hash);
   const size_t row_count = write_set_.GetRows().size();
-  WriteSet::Row& row = AddRow(tree, key, hash);
+  CheckKeyIsWritable(key);
+  WriteSet::Row& row = write_set_.FindOrAddRow(tree, key, hash);
   if (deferred_.IsDeferring() && write_set_.GetRows().size() == row_count && !deferred_.MayLockAgain(row)) {
     throw Error(sql_state::kSerializationFailure, "deferred statements lock a key twice");
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 #include <utility>
 
 #include "engine/btree/key_order.h"
@@ -27,25 +26,24 @@ void AppendElement(std::vector<Element>& elements, const Element& element) {
   elements.push_back(element);
 }
 
-}  // namespace
-
-uint64_t HashKey(TreeId tree, std::string_view key) {
-  uint64_t hash = MixBits(MixBits(tree) + key.size());
-  uint64_t word = 0;
-  for (; key.size() >= sizeof(word); key.remove_prefix(sizeof(word))) {
-    std::memcpy(&word, key.data(), sizeof(word));
-    hash = MixBits(MixBits(hash ^ word));
-  }
-  word = 0;
-  for (const char byte : key) word = word << 8 | static_cast<uint8_t>(byte);
-  return MixBits(MixBits(hash ^ word));
+[[noreturn, gnu::noinline]] void ThrowTooLarge(size_t max_bytes) {
+  throw Error(sql_state::kProgramLimitExceeded, "transaction is too large: its writes and locks exceed {} bytes",
+              max_bytes);
 }
+
+}  // namespace
 
 WriteSet::Row* WriteSet::FindRow(TreeId tree, std::string_view key, uint64_t hash) {
   if (rows_.empty()) return nullptr;
   if (hashed_row_count_ < rows_.size()) HashRows();
   const uint32_t index = FindSlot(tree, key, hash).row;
   return index == kNone ? nullptr : &rows_[index];
+}
+
+WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key) {
+  // A statement writes the row that it has just locked.
+  if (!rows_.empty() && rows_.back().tree == tree && AreKeysEqual(rows_.back().key, key)) return rows_.back();
+  return FindOrAddRow(tree, key, HashKey(tree, key));
 }
 
 WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash) {
@@ -75,12 +73,6 @@ void WriteSet::AddWrite(Row& row, std::string_view value, Erasure erasure) {
 
 void WriteSet::DiscardWrites(size_t begin, size_t end) {
   for (size_t index = end; index-- > begin;) rows_[writes_[index].row].last_write = writes_[index].previous_write;
-}
-
-const WriteSet::Write* WriteSet::FindWrite(const Row& row, size_t write_count) const {
-  uint32_t index = row.last_write;
-  while (index != kNone && index >= write_count) index = writes_[index].previous_write;
-  return index == kNone ? nullptr : &writes_[index];
 }
 
 const WriteSet::Row* WriteSet::FindNextRow(TreeId tree, std::string_view key, bool is_inclusive) {
@@ -138,11 +130,12 @@ void WriteSet::SwapBuffers(Buffers& buffers) {
   slots_.swap(buffers.slots);
 }
 
-WriteSet::Slot& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {
+inline WriteSet::Slot& WriteSet::FindSlot(TreeId tree, std::string_view key, uint64_t hash) {
   for (size_t probe = hash;; ++probe) {
     Slot& slot = slots_[probe & (slots_.size() - 1)];
     if (slot.row == kNone) return slot;
-    if (slot.tag == static_cast<uint32_t>(hash) && rows_[slot.row].tree == tree && rows_[slot.row].key == key)
+    if (slot.tag == static_cast<uint32_t>(hash) && rows_[slot.row].tree == tree &&
+        AreKeysEqual(rows_[slot.row].key, key))
       return slot;
   }
 }
@@ -170,11 +163,8 @@ bool WriteSet::FollowsAllKeys(TreeId tree, std::string_view key) {
   return CompareKeys(key, key_bounds_[tree]) > 0;
 }
 
-void WriteSet::AddBytes(size_t byte_count) {
-  if (total_bytes_ + byte_count > max_bytes_) {
-    throw Error(sql_state::kProgramLimitExceeded, "transaction is too large: its writes and locks exceed {} bytes",
-                max_bytes_);
-  }
+inline void WriteSet::AddBytes(size_t byte_count) {
+  if (total_bytes_ + byte_count > max_bytes_) ThrowTooLarge(max_bytes_);
   charge_.SetBytes(total_bytes_ + byte_count);
   total_bytes_ += byte_count;
 }

@@ -12,12 +12,10 @@
 #include "engine/btree/erasure.h"
 #include "engine/btree/tree_search.h"
 #include "engine/memory_quota.h"
+#include "engine/transaction/key_hash.h"
 #include "runtime/arena.h"
 
 namespace hexad::engine {
-
-// The same in every process.
-uint64_t HashKey(TreeId tree, std::string_view key);
 
 // The keys that a transaction has locked or written, and its writes. Both are append-only logs, so a savepoint or a
 // cursor's view is just a position in them. Its session's fiber owns it.
@@ -74,6 +72,8 @@ class WriteSet {
   // References stay valid until the next row is added.
   Row* FindRow(TreeId tree, std::string_view key, uint64_t hash);
   Row& FindOrAddRow(TreeId tree, std::string_view key, uint64_t hash);
+  // The same, and faster if the key is that of the newest row.
+  Row& FindOrAddRow(TreeId tree, std::string_view key);
   // The row must be absent. It is hashed into `slots_` only if a later call looks a row up.
   Row& AddNewRow(TreeId tree, std::string_view key, uint64_t hash);
   std::span<Row> GetRows() { return rows_; }
@@ -87,7 +87,11 @@ class WriteSet {
   [[nodiscard]] size_t GetMaxBytes() const { return max_bytes_; }
 
   // The row's last write among the first `write_count`, or null.
-  [[nodiscard]] const Write* FindWrite(const Row& row, size_t write_count = SIZE_MAX) const;
+  [[nodiscard]] const Write* FindWrite(const Row& row, size_t write_count = SIZE_MAX) const {
+    uint32_t index = row.last_write;
+    while (index != kNone && index >= write_count) index = writes_[index].previous_write;
+    return index == kNone ? nullptr : &writes_[index];
+  }
 
   // The first row of `tree` whose key is at least `key`, or greater unless `is_inclusive`; or null.
   const Row* FindNextRow(TreeId tree, std::string_view key, bool is_inclusive);
