@@ -6,6 +6,7 @@ hexad_add_test(engine_test
   SOURCES
     page_traffic_known_issues_test.cc
     test_database.cc
+    btree/batch_descender_test.cc
     btree/commit_waits_test.cc
     btree/node_edits_test.cc
     btree/scan_read_ahead_test.cc
