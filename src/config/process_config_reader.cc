@@ -181,6 +181,7 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   table.ReadInteger("read_thread_count", volume.read_thread_count, 1, kMaxThreadCount);
   table.ReadInteger("min_relayed_node_count", volume.min_relayed_node_count, 0, 1'000'000);
   table.ReadBoolean("use_distributors", volume.uses_distributors);
+  table.ReadSize("min_forwarded_log_rate", volume.min_forwarded_log_rate, 0);
   table.ReadDuration("message_interval", volume.message_interval, Duration::zero());
   table.ReadDuration("max_message_interval", volume.max_message_interval, Duration::zero());
   table.ReadDuration("max_snapshot_age", volume.max_snapshot_age, 1s);

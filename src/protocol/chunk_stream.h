@@ -14,7 +14,7 @@ struct ChunkFrame {
   // Encoded chunks, concatenated.
   std::string_view chunks;
   // The end of a distribution batch. The stream carries the subscriber's chunks of every batch above the first frame's
-  // value, and with this frame has carried those up to here.
+  // value, and with this frame has carried those up to here. For a log node, it is the end of a log batch.
   Lsn delivered_lsn;
 };
 

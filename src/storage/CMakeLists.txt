@@ -60,6 +60,7 @@ hexad_add_library(storage
     service/chunk_ingester.cc
     service/chunk_subscription.cc
     service/log_distributor.cc
+    service/log_forwarder.cc
     service/copy_exchange.cc
     service/page_service.cc
     service/peer_service.cc

@@ -2,6 +2,7 @@ hexad_add_library(volume
   SOURCES
     argument_checks.cc
     cluster_volume.cc
+    deferred_chunks.cc
     engine_check.cc
     metadata_poller.cc
     tail_index.cc
@@ -45,6 +46,7 @@ hexad_add_library(volume
     writer/data_replicator.cc
     writer/distributor.cc
     writer/distributor_selector.cc
+    writer/forwarded_feed.cc
     writer/durability_tracker.cc
     writer/log_replicator.cc
     writer/log_writer.cc

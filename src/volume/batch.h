@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,13 +10,22 @@
 #include "protocol/distribution_batch.h"
 #include "protocol/page.h"
 #include "runtime/clock.h"
+#include "volume/deferred_chunks.h"
 
 namespace hexad::volume {
+
+// What the writer needs of a log batch in order to track its distribution.
+struct LogOutline {
+  bool is_marked = false;
+  // Those that no earlier log batch of its distribution batch has touched, in the order of their first records.
+  std::vector<SegmentId> new_segments;
+};
 
 // A sealed range of the log: one chunk for each segment that it touches, or one of the log segment. Immutable once
 // shared.
 struct Batch {
   [[nodiscard]] std::string_view GetChunk(const ChunkRange& location) const {
+    if (deferred_chunks != nullptr) return deferred_chunks->GetChunk(location.offset);
     return std::string_view(encoded_chunks).substr(location.offset, location.size);
   }
 
@@ -32,6 +42,10 @@ struct Batch {
   // Replicas get all of it, and so also the seal time that follows the chunks (protocol/seal_time.h).
   std::string encoded_chunks;
   std::vector<ChunkRange> chunks;
+  // Of a log batch that this writer has sealed.
+  std::optional<LogOutline> outline;
+  // A distribution batch has this in place of `encoded_chunks`. Each of its `chunks` has its index as the offset.
+  std::unique_ptr<DeferredChunks> deferred_chunks;
 };
 
 using BatchPointer = std::shared_ptr<const Batch>;

@@ -10,7 +10,8 @@ struct CommitLatencies {
   LatencyHistogram batch;
   // From the seal to its commit quorums.
   LatencyHistogram quorum;
-  // From the rise of the commit LSN until a fiber that waits for it runs again.
+  // From the rise of the commit LSN until a fiber that waits for it runs again. This counts fibers instead, and one
+  // may wait for many sessions.
   LatencyHistogram release;
 
   // The rest only with the log segment. From the seal to the acknowledgement of the first primary log node, and to

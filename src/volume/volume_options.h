@@ -117,6 +117,9 @@ struct VolumeOptions {
   // them for `max_distribution_lag`. See journal/decisions/log_distribution.md.
   bool uses_distributors = true;
   Duration max_distribution_lag = 200ms;
+  // With distributors and from this many bytes of log a second, the writer sends the log to one log node in each site,
+  // which forwards it. That halves the bytes again, and adds a hop. See journal/decisions/log_forwarding.md.
+  size_t min_forwarded_log_rate = size_t{8} << 20;
 };
 
 }  // namespace hexad::volume

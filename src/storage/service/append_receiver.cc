@@ -153,6 +153,7 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
 absl::Status AppendReceiver::ProcessChunks(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
   store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point, frame.pinned_snapshots);
+  distributor_.GetForwarder().ForwardBatches(epoch_, frame.chunks);
   distributor_.AddLogBatches(frame.chunks);
   return ingester_.IngestChunks(frame.chunks);
 }
@@ -161,9 +162,10 @@ absl::Status AppendReceiver::ProcessDistributionControl(std::string_view payload
   pb::DistributionControl control;
   HEXAD_RETURN_IF_ERROR(ParseMessage(payload, control));
   if (control.released_lsn() != 0) distributor_.ReleaseBatches(Lsn::FromValue(control.released_lsn()));
+  if (control.subscription_id() == 0) return absl::OkStatus();
   if (subscription_ != nullptr) std::exchange(subscription_, nullptr)->End();
   if (control.distributor_name().empty()) return absl::OkStatus();
-  subscription_ = std::make_shared<ChunkSubscription>(store_, ingester_, epoch_, std::move(control));
+  subscription_ = std::make_shared<ChunkSubscription>(store_, ingester_, distributor_, epoch_, std::move(control));
   subscription_->Start();
   return absl::OkStatus();
 }

@@ -8,6 +8,7 @@
 #include "rpc/authorization.h"
 #include "rpc/rpc_client.h"
 #include "runtime/fiber.h"
+#include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
 namespace hexad::storage {
@@ -62,10 +63,21 @@ absl::Status ChunkSubscription::ReceiveFrames() {
     wal.WaitForBufferSpace();
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_->ReceiveFrame(kNoDeadline));
     HEXAD_ASSIGN_OR_RETURN(const ChunkFrame frame, ParseChunkFrame(payload));
+    // Forwarded batches can overtake the last ones that the writer sends itself. A hole would start gossip, and end the
+    // streams of this node's own subscribers.
+    LogForwarder& forwarder = distributor_.GetForwarder();
+    if (!IsBugInjected("forwarded_batch_overtakes") &&
+        !forwarder.WaitForPredecessors(frame.chunks, GetTime() + store_.GetOptions().fetch_timeout)) {
+      return absl::DeadlineExceededError("the log batches before the forwarded ones did not arrive");
+    }
     ingester_.WaitForOverloadToEnd();
     // Nothing suspends between this check and the append (I8).
     if (store_.GetEpochs().GetEpoch() != epoch_) return absl::FailedPreconditionError("the node is in a later epoch");
-    if (!frame.chunks.empty()) RecordProbe("storage.chunks_from_distributor");
+    if (!frame.chunks.empty()) {
+      RecordProbe(store_.GetOptions().is_log_node ? "storage.forwarded_log_batch" : "storage.chunks_from_distributor");
+    }
+    forwarder.RecordArrival(frame.chunks);
+    distributor_.AddLogBatches(frame.chunks);
     HEXAD_RETURN_IF_ERROR(ingester_.IngestChunks(frame.chunks));
     frames_.emplace_back(wal.GetAppendPosition(), frame.delivered_lsn);
     if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();

@@ -7,16 +7,18 @@
 #include "protocol/distribution.pb.h"
 #include "rpc/channel.h"
 #include "storage/service/chunk_ingester.h"
+#include "storage/service/log_distributor.h"
 
 namespace hexad::storage {
 
-// A data node's chunk stream from the log node that the writer has named. It never reconnects: the writer learns of its
+// A node's chunk stream from the log node that the writer has named. It never reconnects: the writer learns of its
 // end, sends the chunks itself, and names a log node again. It belongs to the main loop, and its fibers keep it alive.
 class ChunkSubscription : public std::enable_shared_from_this<ChunkSubscription> {
  public:
   // `control` is from the writer of `epoch`.
-  ChunkSubscription(CopyStore& store, ChunkIngester ingester, Epoch epoch, pb::DistributionControl control)
-      : store_(store), ingester_(ingester), epoch_(epoch), control_(std::move(control)) {}
+  ChunkSubscription(CopyStore& store, ChunkIngester ingester, LogDistributor& distributor, Epoch epoch,
+                    pb::DistributionControl control)
+      : store_(store), ingester_(ingester), distributor_(distributor), epoch_(epoch), control_(std::move(control)) {}
 
   void Start();
   void End();
@@ -32,6 +34,7 @@ class ChunkSubscription : public std::enable_shared_from_this<ChunkSubscription>
 
   CopyStore& store_;
   ChunkIngester ingester_;
+  LogDistributor& distributor_;
   const Epoch epoch_;
   const pb::DistributionControl control_;
   std::unique_ptr<Channel> channel_;

@@ -25,6 +25,10 @@ void LogDistributor::AddHandlers(RpcServer& server) {
       return MakeError(absl::StatusCode::kFailedPrecondition,
                        "the request is for epoch {}, but the node is in epoch {}", request.epoch(), epochs_.GetEpoch());
     }
+    if (std::ranges::count(request.segments(), kLogSegment) > 0) {
+      forwarder_.ServeSubscriber(request.epoch(), channel);
+      return absl::OkStatus();
+    }
     absl::Status status;
     ++stream_count_;
     RunOnLoop(loop_, [&] { status = ServeSubscriber(request, channel); });
@@ -106,7 +110,8 @@ void LogDistributor::PublishBatches() {
 
 absl::Status LogDistributor::ServeSubscriber(const pb::OpenChunkStream& request, Channel& channel) {
   if (!EnterEpoch(request.epoch())) return absl::FailedPreconditionError("the node has entered a later epoch");
-  const FrameSchedule schedule(std::chrono::microseconds(request.schedule().interval_us()), subscription_count_++);
+  const FrameSchedule schedule(std::chrono::microseconds(request.schedule().interval_us()),
+                               request.schedule().group_index());
   const auto subscriber = subscribers_.emplace(subscribers_.end(), channel, request, schedule);
   if (published_lsn_ != Lsn()) QueueBatch({.end = published_lsn_}, *subscriber);
   Event receiver_finished;

@@ -11,6 +11,7 @@
 #include "protocol/frame_schedule.h"
 #include "rpc/rpc_server.h"
 #include "storage/copy/epoch_state.h"
+#include "storage/service/log_forwarder.h"
 
 namespace hexad::storage {
 
@@ -24,6 +25,8 @@ class LogDistributor {
   LogDistributor(const EpochState& epochs, EventLoop& loop) : epochs_(epochs), loop_(loop) {}
 
   void AddHandlers(RpcServer& server);
+  // It serves the subscribers that are log nodes.
+  [[nodiscard]] LogForwarder& GetForwarder() { return forwarder_; }
   // Both pass on what the writer of the node's epoch has sent. The first ignores `chunks` while nobody subscribes.
   void AddLogBatches(std::string_view chunks);
   void ReleaseBatches(Lsn released_lsn);
@@ -62,15 +65,14 @@ class LogDistributor {
 
   const EpochState& epochs_;
   EventLoop& loop_;
-  // Of the main loop.
+  // These two are of the main loop.
+  LogForwarder forwarder_;
   size_t stream_count_ = 0;
   // Of the log batches that `loop_` has yet to decode.
   std::atomic<size_t> posted_bytes_ = 0;
 
   Epoch epoch_ = 0;
   std::list<Subscriber> subscribers_;
-  // Numbers their turns.
-  size_t subscription_count_ = 0;
   // published_lsn_ <= built_lsn_ are ends of log batches, and both are Lsn() after Reset.
   Lsn built_lsn_;
   Lsn published_lsn_;

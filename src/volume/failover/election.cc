@@ -299,6 +299,7 @@ pb::VolumeRecord WinElection(VolumeState& state, const RedoFollower& follower) {
       state.metadata.RequestRefresh();
       continue;
     }
+    spdlog::info("claiming the volume, {} ms after reading etcd", (GetTime() - view->read_time) / 1ms);
     pb::VolumeRecord claim = *view->volume;
     const Epoch epoch = claim.volume_epoch().epoch() + 1;
     if (epoch >= Lsn::kMaxEpoch) state.environment.ExitProcess("the volume has used all of its epochs");

@@ -66,7 +66,9 @@ class RecoveryAttempt {
                 [this](const pb::FenceReply& reply) { AdoptReadPoints(reply); }) {}
 
   absl::StatusOr<RecoveredLog> Run() {
+    const TimePoint start_time = GetTime();
     HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums(++context_.fence_count));
+    const TimePoint fence_time = GetTime();
     // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
     absl::StatusOr<KeptLog> kept;
     while (absl::IsDataLoss((kept = ReadCompleteLog()).status())) {
@@ -74,7 +76,10 @@ class RecoveryAttempt {
       if (!copies_.CollectFences()) return RecoverIntactPrefix(kept.status());
     }
     HEXAD_RETURN_IF_ERROR(kept.status());
+    const TimePoint read_time = GetTime();
     HEXAD_RETURN_IF_ERROR(ReplicateKeptLog(*kept));
+    spdlog::info("fenced the nodes in {} ms, read the tail in {} ms, and replicated it in {} ms",
+                 (fence_time - start_time) / 1ms, (read_time - fence_time) / 1ms, (GetTime() - read_time) / 1ms);
     FetchMissedRedo(kept->durable_segment_lsns);
     if (kept->log_end_lsn.value_or(kept->cut) > kept->durable_lsn) RecordProbe("recovery.kept_tail");
     RecoveredLog log = OpenLog(*std::move(kept));

@@ -116,6 +116,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       RunOnLoop(peer_loop_, [&] { listener_.HandlePromotion(state_.commit_lsn.GetLsn(), is_contiguous); });
     }
     is_promoted_ = true;
+    spdlog::info("promoted to the writer");
     // Replicas of the previous writer must attach before their snapshots are known. An empty volume has no version to
     // keep for them, and the wait would keep its initial load from being materialized.
     const TimePoint promotion_time = GetTime();

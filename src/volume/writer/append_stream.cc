@@ -52,6 +52,12 @@ AppendStream::AppendStream(Network& network, EventLoop& loop, const Node& node, 
   Spawn(loop, [this] { ReplaceDirectConnections(); });
 }
 
+// A relay then gets its group's frames in one message, and can return their replies in one.
+void AppendStream::SetSchedule(Duration frame_interval) {
+  schedule_ = FrameSchedule(frame_interval, node_.relay_group_index);
+  heartbeat_schedule_ = FrameSchedule(options_.heartbeat_period, node_.relay_group_index);
+}
+
 void AppendStream::QueueChunk(std::string_view chunk) {
   if (resend_lsn_) return;
   if (queue_.size() - queue_offset_ > options_.max_queue_bytes) {
@@ -83,8 +89,12 @@ void AppendStream::Resend() {
 }
 
 void AppendStream::SendControl(const pb::DistributionControl& control) {
-  unsent_control_ = control;
+  if (!unsent_control_) unsent_control_.emplace();
   sender_wakeup_.NotifyOne();
+  if (control.subscription_id() == 0) return unsent_control_->set_released_lsn(control.released_lsn());
+  const uint64_t released_lsn = unsent_control_->released_lsn();
+  unsent_control_ = control;
+  unsent_control_->set_released_lsn(released_lsn);
   const std::scoped_lock lock(report_mutex_);
   report_ = {.id = control.subscription_id()};
 }
@@ -227,7 +237,7 @@ absl::Status AppendStream::RunConnection(Channel& channel, TimePoint first_reply
   sender_finished.Wait();
   DiscardQueue();
   const std::scoped_lock lock(report_mutex_);
-  report_.has_ended = !unsent_control_;
+  report_.has_ended = !unsent_control_ || unsent_control_->subscription_id() == 0;
   return status;
 }
 
@@ -310,8 +320,10 @@ void AppendStream::SendFrames(Channel& channel) {
       is_sender_idle_ = false;
       continue;
     }
+    const bool is_aligned = queue_.empty() && heartbeat_schedule_ && IsRelayed();
     QueueFrame(channel);
-    heartbeat_time = send_times_.back() + options_.heartbeat_period;
+    heartbeat_time = is_aligned ? heartbeat_schedule_->GetNextTime(send_times_.back() + 1ns)
+                                : send_times_.back() + options_.heartbeat_period;
     if (!channel.Flush(kNoDeadline).ok()) {
       channel.Close();
       return;

@@ -36,7 +36,7 @@ inline size_t GetMaxWaitingBytes(const VolumeOptions& options) {
   return std::min(FrameSchedule::kMaxWaitingBytes, options.max_queue_bytes / 4);
 }
 
-// The state of a data node's latest subscription, as in pb::AppendReply. It also ends with the connection.
+// The state of a node's latest subscription, as in pb::AppendReply. It also ends with the connection.
 struct SubscriptionReport {
   // The writer may resend the chunks up to here. A distributor is about to deliver the later ones.
   [[nodiscard]] Lsn GetResendLimit() const {
@@ -82,13 +82,13 @@ class AppendStream {
                RelayGroup& relay_group, Owner& owner);
 
   // These six only on the stream's loop.
-  void SetSchedule(FrameSchedule schedule) { schedule_ = schedule; }
+  void SetSchedule(Duration frame_interval);
   void QueueChunk(std::string_view chunk);
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
   // Replaces the queue with the missing chunks.
   void Resend();
-  // Replaces any that has not been sent yet.
+  // Replaces the release, or the subscription, of any that has not been sent yet.
   void SendControl(const pb::DistributionControl& control);
   void Stop();
 
@@ -103,6 +103,8 @@ class AppendStream {
   // When the last frame that the node has answered was sent.
   [[nodiscard]] TimePoint GetAnsweredFrameTime() const { return answered_frame_time_; }
   [[nodiscard]] SubscriptionReport GetSubscriptionReport() const;
+  uint64_t CreateSubscriptionId() { return ++last_subscription_id_; }
+  [[nodiscard]] bool IsConnected() const { return is_connected_; }
   [[nodiscard]] bool IsRelayed() const { return is_relayed_.load(std::memory_order_relaxed); }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t GetSentFrameCount() const { return sent_frame_count_; }
@@ -147,7 +149,6 @@ class AppendStream {
   // quorum.
   bool has_timed_out_ = false;
   uint64_t first_redo_frame_number_ = 0;
-  bool is_connected_ = false;
   bool is_stopped_ = false;
   // While set, QueueChunk does nothing: the owner will supply every chunk above this LSN that matters.
   std::optional<Lsn> resend_lsn_ = Lsn();
@@ -157,6 +158,7 @@ class AppendStream {
   std::string queue_;
   size_t queue_offset_ = 0;
   FrameSchedule schedule_;
+  std::optional<FrameSchedule> heartbeat_schedule_;
   // When the queue is due, unless it is empty.
   TimePoint queue_send_time_ = TimePoint::min();
   ConditionVariable sender_wakeup_;
@@ -177,6 +179,8 @@ class AppendStream {
   std::atomic<TimePoint> answered_frame_time_ = TimePoint::min();
   std::atomic<TimePoint> reply_time_ = TimePoint::min();
   std::atomic<TimePoint> silent_since_;
+  std::atomic<uint64_t> last_subscription_id_ = 0;
+  std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_relayed_ = false;
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint32_t> held_percent_ = 0;

@@ -64,6 +64,8 @@ void LogBatchEncoder::FinishBatch(Batch& batch, bool is_next_split) {
   builder_.FinishBatch(std::exchange(log_end_lsn_, batch.end), is_marked, /*should_compress=*/true,
                        batch.encoded_chunks);
   batch.chunks = {{kLogSegment, 0, static_cast<uint32_t>(batch.encoded_chunks.size())}};
+  batch.outline = {is_marked, {touched_segments_.begin() + outlined_segment_count_, touched_segments_.end()}};
+  outlined_segment_count_ = is_marked ? 0 : std::ssize(touched_segments_);
   if (!is_marked) return;
   for (const SegmentId segment : touched_segments_) chains_[segment] = {batch.end};
   touched_segments_.clear();

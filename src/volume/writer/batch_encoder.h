@@ -69,8 +69,10 @@ class LogBatchEncoder final : public BatchEncoder {
   LogBatchBuilder builder_;
   Lsn log_end_lsn_;
   std::vector<SegmentChain> chains_;
-  // These three are since the last mark.
+  // These four are since the last mark.
   std::vector<SegmentId> touched_segments_;
+  // How many of those the finished batches have touched.
+  ptrdiff_t outlined_segment_count_ = 0;
   size_t unmarked_bytes_ = 0;
   bool has_full_chunk_ = false;
   TimePoint next_mark_time_ = TimePoint::min();

@@ -8,6 +8,13 @@
 #include "runtime/spin_lock.h"
 
 namespace hexad::volume {
+namespace {
+
+// Log nodes deliver a batch well within this time. After it, the writer builds the chunks in case it must send them,
+// which bounds what a takeover or a reconnection has to build at once.
+constexpr Duration kMaxDeferral = 500ms;
+
+}  // namespace
 
 DataReplicator::DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, const Callbacks& callbacks)
     : ChunkReplicator(context, DurabilityTracker(segment_lsns), callbacks) {
@@ -64,9 +71,8 @@ void DataReplicator::ScheduleStreams() {
   frame_interval_ = FrameSchedule::ComputeInterval(stream_count_, options.data_frame_spacing, options.heartbeat_period);
   for (const Destination& destination : destinations_) {
     if (destination.stream == nullptr) continue;
-    // A relay then gets its group's frames in one message.
-    const FrameSchedule schedule(frame_interval_, destination.node->relay_group_index);
-    destination.node->loop.Post([stream = destination.stream, schedule] { stream->SetSchedule(schedule); });
+    destination.node->loop.Post(
+        [stream = destination.stream, interval = frame_interval_] { stream->SetSchedule(interval); });
   }
 }
 
@@ -88,7 +94,12 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
         has_subscriber = true;
         continue;
       }
-      deliveries[node->loop_index].push_back({stream, batch->GetChunk(location)});
+      // Its next connection starts with the missing chunks, and the tracker has this batch.
+      if (batch->deferred_chunks != nullptr && !stream->IsConnected()) {
+        dispatched_lsn = batch->end;
+        continue;
+      }
+      deliveries[node->loop_index].push_back({stream, &location});
       if (std::exchange(dispatched_lsn, batch->end) != batch->end &&
           (!stream->IsRelayed() || std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
         ++message_count;
@@ -96,24 +107,40 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
     }
   }
   if (has_subscriber) RetainBatch(batch);
+  if (batch->deferred_chunks != nullptr) deferred_batches_.push_back(batch);
   lock.unlock();
   for (size_t index = 0; index < loops.size(); ++index) {
     if (deliveries[index].empty()) continue;
+    if (batch->deferred_chunks != nullptr) batch->deferred_chunks->BuildChunks();
     loops[index]->Post([batch, deliveries = std::move(deliveries[index])] {
-      for (const Delivery& delivery : deliveries) delivery.stream->QueueChunk(delivery.chunk);
+      for (const Delivery& delivery : deliveries) delivery.stream->QueueChunk(batch->GetChunk(*delivery.chunk));
     });
   }
+  if (batch->deferred_chunks != nullptr) BuildDeferredChunks(GetTime() - kMaxDeferral);
   return message_count;
+}
+
+void DataReplicator::BuildDeferredChunks(TimePoint max_append_time) {
+  std::vector<BatchPointer> batches;
+  std::unique_lock lock(dispatch_mutex_);
+  for (; !deferred_batches_.empty(); deferred_batches_.pop_front()) {
+    BatchPointer batch = deferred_batches_.front().lock();
+    if (batch == nullptr) continue;
+    if (batch->append_time > max_append_time) break;
+    batches.push_back(std::move(batch));
+  }
+  lock.unlock();
+  for (const BatchPointer& batch : batches) batch->deferred_chunks->BuildChunks();
 }
 
 void DataReplicator::RetainBatch(const BatchPointer& batch) {
   while (retained_bytes_ > context_.state.options.max_undurable_bytes) DropRetainedBatch();
   retained_batches_.push_back(batch);
-  retained_bytes_ += batch->encoded_chunks.size();
+  retained_bytes_ += batch->deferred_chunks->GetLogBytes();
 }
 
 void DataReplicator::DropRetainedBatch() {
-  retained_bytes_ -= retained_batches_.front()->encoded_chunks.size();
+  retained_bytes_ -= retained_batches_.front()->deferred_chunks->GetLogBytes();
   retained_batches_.pop_front();
 }
 
@@ -127,7 +154,7 @@ void DataReplicator::SelectDistributors(std::span<const Node* const> candidates)
     if (const std::optional<Lsn> takeover_lsn = selector_.UpdateNode(*node, *stream, dispatched_lsn)) {
       RecordProbe("volume.distribution_takeover");
       takeover_lsns.resize(destinations_.size(), Lsn::GetMax());
-      takeover_lsns[node->index] = *takeover_lsn;
+      if (stream->IsConnected()) takeover_lsns[node->index] = *takeover_lsn;
     }
     const Lsn delivered_lsn = selector_.GetDeliveredLsn(node->index).value_or(dispatched_lsn);
     if (delivered_lsn < dispatched_lsn) min_delivered_lsn = std::min(min_delivered_lsn, delivered_lsn);
@@ -137,18 +164,18 @@ void DataReplicator::SelectDistributors(std::span<const Node* const> candidates)
 }
 
 void DataReplicator::SendRetainedChunks(std::span<const Lsn> after_lsns) {
-  std::map<size_t, std::vector<std::string_view>> chunks_by_node;
+  std::map<size_t, std::vector<std::pair<const Batch*, const ChunkRange*>>> chunks_by_node;
   for (const BatchPointer& batch : retained_batches_) {
     for (const ChunkRange& location : batch->chunks) {
       for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
-        if (batch->end > after_lsns[node_index]) chunks_by_node[node_index].push_back(batch->GetChunk(location));
+        if (batch->end > after_lsns[node_index]) chunks_by_node[node_index].emplace_back(batch.get(), &location);
       }
     }
   }
   for (auto& [node_index, chunks] : chunks_by_node) {
     AppendStream& stream = *destinations_[node_index].stream;
     stream.GetLoop().Post([&stream, chunks = std::move(chunks), batches = retained_batches_] {
-      for (const std::string_view chunk : chunks) stream.QueueChunk(chunk);
+      for (const auto& [batch, location] : chunks) stream.QueueChunk(batch->GetChunk(*location));
     });
   }
 }
@@ -160,6 +187,8 @@ void DataReplicator::SetSiteDown(bool is_site_down) {
 }
 
 std::optional<Lsn> DataReplicator::CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) {
+  // Reads need `mutex_`.
+  BuildDeferredChunks(kNoDeadline);
   const std::scoped_lock lock(mutex_);
   return tracker_.CollectMissingChunks(node, after_lsn, context_.state.options.max_queue_bytes / 2 + 1, output,
                                        FindStream(node)->GetSubscriptionReport().GetResendLimit());

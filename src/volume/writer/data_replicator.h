@@ -29,7 +29,7 @@ class DataReplicator final : public ChunkReplicator {
  private:
   struct Delivery {
     AppendStream* stream;
-    std::string_view chunk;
+    const ChunkRange* chunk;
   };
   struct Destination {
     const Node* node = nullptr;
@@ -38,6 +38,9 @@ class DataReplicator final : public ChunkReplicator {
     Lsn dispatched_lsn;
   };
 
+  // Builds the chunks of the distribution batches that were begun by `max_append_time` and are still in use. Call it
+  // without a lock.
+  void BuildDeferredChunks(TimePoint max_append_time);
   // These need `dispatch_mutex_`.
   void RetainBatch(const BatchPointer& batch);
   void DropRetainedBatch();
@@ -62,6 +65,8 @@ class DataReplicator final : public ChunkReplicator {
   // Those that a distributor may not have delivered yet, even if they are complete. So a takeover leaves no hole.
   std::deque<BatchPointer> retained_batches_;
   size_t retained_bytes_ = 0;
+  // The distribution batches whose chunks may not have been built.
+  std::deque<std::weak_ptr<const Batch>> deferred_batches_;
 };
 
 }  // namespace hexad::volume

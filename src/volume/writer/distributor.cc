@@ -10,13 +10,15 @@
 namespace hexad::volume {
 namespace {
 
-// This process has encoded the batch, or its recovery has decoded it before.
-void CheckDecoding(const absl::Status& status) { HEXAD_CHECK(status.ok(), "{}", GetMessage(status)); }
-
-Chunk ConsumeValidChunk(std::string_view& input) {
-  const absl::StatusOr<Chunk> chunk = ConsumeChunk(input);
-  CheckDecoding(chunk.status());
-  return *chunk;
+// For a batch that an earlier writer has sealed. Also sets `ends_transaction`.
+LogOutline DecodeOutline(const Batch& batch, bool& ends_transaction) {
+  std::string buffer;
+  LogBatch log_batch;
+  DecodeValidLogBatch(batch, buffer, log_batch);
+  ends_transaction = log_batch.EndsTransaction();
+  LogOutline outline{.is_marked = log_batch.is_marked};
+  for (const auto& [segment, lsn] : log_batch.previous_chunk_ends) outline.new_segments.push_back(segment);
+  return outline;
 }
 
 }  // namespace
@@ -44,14 +46,12 @@ void Distributor::AddLogBatch(const BatchPointer& batch) {
   std::unique_lock lock = LockWithSpinning(mutex_);
   queue_.push_back(batch);
   lock.unlock();
-  batch_queued_.Notify();
+  if (!batch->outline || batch->outline->is_marked) batch_queued_.Notify();
 }
 
 void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>& handle_dispatch) {
-  DistributionBatchBuilder builder;
-  std::string buffer;
-  LogBatch log_batch;
-  TimePoint append_time;
+  std::vector<BatchPointer> log_batches;
+  std::vector<ChunkRange> chunks;
   while (true) {
     std::unique_lock lock = LockWithSpinning(mutex_);
     if (queue_.empty()) {
@@ -63,18 +63,23 @@ void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>
     queue_.pop_front();
     lock.unlock();
 
-    std::string_view input = source->encoded_chunks;
-    CheckDecoding(DecodeLogBatch(ConsumeValidChunk(input), buffer, log_batch));
-    if (builder.IsEmpty()) append_time = source->append_time;
-    CheckDecoding(builder.AddLogBatch(log_batch));
-    if (IsBugInjected("distributor_closes_unmarked_batch") && log_batch.end.GetCounter() % 16 == 0)
-      log_batch.is_marked = true;
-    if (IsBugInjected("distributor_ignores_cuts") && !log_batch.is_marked) continue;
-    if (!EndsDistributionBatch(log_batch, volume_epoch_)) continue;
-    if (!log_batch.is_marked) RecordProbe("volume.cut_closed_distribution_batch");
-    auto batch = std::make_shared<Batch>(
-        Batch{.end = log_batch.end, .ends_transaction = log_batch.EndsTransaction(), .append_time = append_time});
-    builder.FinishBatch(batch->encoded_chunks, batch->chunks);
+    bool ends_transaction = source->ends_transaction;
+    LogOutline outline = source->outline ? *source->outline : DecodeOutline(*source, ends_transaction);
+    log_batches.push_back(source);
+    for (const SegmentId segment : outline.new_segments) {
+      chunks.push_back({.segment = segment, .offset = static_cast<uint32_t>(chunks.size()), .size = 0});
+    }
+    outline.is_marked |= IsBugInjected("distributor_closes_unmarked_batch") && source->end.GetCounter() % 16 == 0;
+    if (!outline.is_marked) {
+      if (!IsCutAt(volume_epoch_, source->end) || IsBugInjected("distributor_ignores_cuts")) continue;
+      RecordProbe("volume.cut_closed_distribution_batch");
+    }
+    const auto batch = std::make_shared<Batch>(
+        Batch{.end = source->end,
+              .ends_transaction = ends_transaction,
+              .append_time = log_batches.front()->append_time,
+              .chunks = std::exchange(chunks, {}),
+              .deferred_chunks = std::make_unique<DeferredChunks>(std::exchange(log_batches, {}))});
     if (IsBugInjected("trim_at_mark_quorum") && batch->ends_transaction) durable_lsn_ = batch->end;
     replicator.SendBatch(batch);
     handle_dispatch(batch->end);
@@ -102,7 +107,9 @@ void Distributor::HandleCompleteBatch(const Batch& batch) {
 std::vector<BatchPointer> SplitLogBatches(std::string_view log_batches) {
   std::vector<BatchPointer> batches;
   while (!log_batches.empty()) {
-    const Chunk chunk = ConsumeValidChunk(log_batches);
+    const absl::StatusOr<Chunk> consumed = ConsumeChunk(log_batches);
+    HEXAD_CHECK(consumed.ok(), "{}", GetMessage(consumed.status()));
+    const Chunk& chunk = *consumed;
     batches.push_back(
         std::make_shared<Batch>(Batch{.end = chunk.end,
                                       .append_time = GetTime(),

@@ -12,7 +12,7 @@
 
 namespace hexad::volume {
 
-// Merges the log batches that have their quorum into the data segments' chunks, on a loop of its own, so that no commit
+// Merges the log batches that have their quorum into distribution batches, on a loop of its own, so that no commit
 // waits for that. It raises the readable LSN and VDL. Thread-safe.
 class Distributor {
  public:

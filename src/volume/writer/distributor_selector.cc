@@ -45,7 +45,7 @@ std::optional<Lsn> DistributorSelector::UpdateNode(const Node& node, AppendStrea
   }
   if (distributor == subscription.distributor) return std::nullopt;
   const std::optional<Lsn> delivered_lsn = subscription.delivered_lsn;
-  SetDistributor(distributor, subscription, stream, dispatched_lsn);
+  SetDistributor(distributor, node, subscription, stream, dispatched_lsn);
   return delivered_lsn;
 }
 
@@ -90,20 +90,21 @@ const Node* DistributorSelector::SelectDistributor(const std::string& site, cons
   return best;
 }
 
-void DistributorSelector::SetDistributor(const Node* distributor, Subscription& subscription, AppendStream& stream,
-                                         Lsn dispatched_lsn) {
+void DistributorSelector::SetDistributor(const Node* distributor, const Node& node, Subscription& subscription,
+                                         AppendStream& stream, Lsn dispatched_lsn) {
   if (subscription.distributor != nullptr) --subscriber_counts_[subscription.distributor->index];
   subscription.distributor = distributor;
   subscription.start_time = GetTime();
   subscription.start_lsn = subscription.awaited_lsn = dispatched_lsn;
   subscription.delivered_lsn.reset();
   pb::DistributionControl control;
-  control.set_subscription_id(++subscription.id);
+  control.set_subscription_id(subscription.id = stream.CreateSubscriptionId());
   if (distributor != nullptr) {
     ++subscriber_counts_[distributor->index];
     control.set_distributor_name(distributor->name);
     control.set_distributor_address(distributor->GetClient()->GetAddress());
     control.mutable_schedule()->set_interval_us(frame_interval_ / 1us);
+    control.mutable_schedule()->set_group_index(node.relay_group_index);
     control.mutable_schedule()->set_max_waiting_bytes(GetMaxWaitingBytes(options_));
   }
   stream.GetLoop().Post([&stream, control = std::move(control)] { stream.SendControl(control); });

@@ -54,7 +54,8 @@ class DistributorSelector {
   // The candidate in `site` with the fewest subscribers, but the one that has failed only if there is no other. Or
   // null.
   const Node* SelectDistributor(const std::string& site, const Subscription& subscription);
-  void SetDistributor(const Node* distributor, Subscription& subscription, AppendStream& stream, Lsn dispatched_lsn);
+  void SetDistributor(const Node* distributor, const Node& node, Subscription& subscription, AppendStream& stream,
+                      Lsn dispatched_lsn);
 
   const VolumeOptions& options_;
   // By Node::index.

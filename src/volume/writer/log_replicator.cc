@@ -13,6 +13,8 @@ namespace {
 constexpr int kProgressCheckCount = 4;
 // After a pause of this many `spare_delay`, every spare is fed: both primaries of two sites may have stalled.
 constexpr int kLongPauseDelayCount = 5;
+// Forwarding ends this many `spare_duration` after the rate has fallen.
+constexpr int kForwardingDurationCount = 3;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ LogReplicator::LogReplicator(const Context& context, EventLoop& loop, Lsn log_en
 
 void LogReplicator::AdoptLogRoute(const RoutePointer& route) {
   std::unique_lock lock(mutex_);
-  const std::vector<Member> earlier_members = std::exchange(members_, {});
+  std::vector<Member> earlier_members = std::exchange(members_, {});
   for (const Node* node : route->nodes) {
     AppendStream* stream = FindStream(*node);
     const auto earlier = std::ranges::find(earlier_members, node, &Member::node);
@@ -33,6 +35,9 @@ void LogReplicator::AdoptLogRoute(const RoutePointer& route) {
         earlier != earlier_members.end()
             ? *earlier
             : Member{node, stream != nullptr ? stream : &AddStream(*node, SelectLoop(*node), relay_group_)});
+  }
+  for (Member& member : earlier_members) {
+    if (std::ranges::count(route->nodes, member.node) == 0) member.forwarded_feed.SetSource(nullptr, *member.stream);
   }
   AdoptRoute(route);
   if (std::exchange(route_, route) == nullptr) Spawn(loop_, [this] { RunSelection(); });
@@ -49,12 +54,13 @@ size_t LogReplicator::SendBatch(const BatchPointer& batch) {
   const std::unique_lock lock = LockWithSpinning(mutex_);
   tracker_.AddBatch(batch);
   retained_batches_.push_back(batch);
+  rate_bytes_ += batch->chunks.front().size;
   if (oldest_pending_lsn_ == Lsn()) selection_due_.Notify();
   size_t message_count = 0;
   for (EventLoop* loop : context_.state.log_loops) {
     absl::InlinedVector<AppendStream*, 3> streams;
     for (const Member& member : members_) {
-      if (member.is_fed && &member.stream->GetLoop() == loop) streams.push_back(member.stream);
+      if (member.is_direct && &member.stream->GetLoop() == loop) streams.push_back(member.stream);
     }
     message_count += streams.size();
     if (streams.empty()) continue;
@@ -120,7 +126,9 @@ void LogReplicator::RunSelection() {
     const bool is_idle = oldest == nullptr;
     const Lsn oldest_lsn = is_idle ? Lsn() : oldest->end;
     if (std::exchange(oldest_pending_lsn_, oldest_lsn) != oldest_lsn) oldest_pending_time_ = now;
-    SelectFedMembers(now);
+    const Duration pause = is_idle ? 0ns : now - oldest_pending_time_;
+    SelectFedMembers(now, pause);
+    SelectDirectMembers(now, pause);
     lock.unlock();
     selection_due_.Wait(now + (is_idle ? options.heartbeat_period : options.spare_delay / kProgressCheckCount));
   }
@@ -164,9 +172,8 @@ void LogReplicator::DetectStalledPrimaries(TimePoint now, bool is_paused) {
   }
 }
 
-void LogReplicator::SelectFedMembers(TimePoint now) {
+void LogReplicator::SelectFedMembers(TimePoint now, Duration pause) {
   const VolumeOptions& options = context_.state.options;
-  const Duration pause = oldest_pending_lsn_ == Lsn() ? 0ns : now - oldest_pending_time_;
   const bool needs_all_spares = !SelectPrimaries() || pause >= kLongPauseDelayCount * options.spare_delay;
   DetectStalledPrimaries(now, pause >= options.spare_delay);
   const MemberSet voters = route_->rule.GetVoters();
@@ -183,6 +190,48 @@ void LogReplicator::SelectFedMembers(TimePoint now) {
         member.is_primary || now < member.feed_end_time || is_joint || (voters & GetMemberBit(index)) == 0;
     if (std::exchange(member.is_fed, is_fed) == is_fed) continue;
     RecordProbe(is_fed ? "volume.log_feed_started" : "volume.log_feed_stopped");
+  }
+}
+
+bool LogReplicator::MeasureRate(TimePoint now) {
+  const VolumeOptions& options = context_.state.options;
+  if (const std::chrono::duration<double> duration = now - rate_start_time_; duration >= options.heartbeat_period) {
+    const double rate = static_cast<double>(std::exchange(rate_bytes_, 0)) / duration.count();
+    if (rate >= static_cast<double>(options.min_forwarded_log_rate)) {
+      forwarding_end_time_ = now + kForwardingDurationCount * options.spare_duration;
+    }
+    rate_start_time_ = now;
+  }
+  return options.uses_distributors && now < forwarding_end_time_;
+}
+
+const LogReplicator::Member* LogReplicator::SelectSource(const std::string& site) {
+  Member* source = nullptr;
+  for (Member& member : members_) {
+    member.is_source &= member.is_primary;
+    if (member.is_primary && member.node->site == site && (source == nullptr || member.is_source)) source = &member;
+  }
+  if (source != nullptr) source->is_source = true;
+  return source;
+}
+
+void LogReplicator::SelectDirectMembers(TimePoint now, Duration pause) {
+  const VolumeOptions& options = context_.state.options;
+  const bool should_forward = MeasureRate(now);
+  for (Member& member : members_) {
+    const bool can_subscribe = should_forward && member.is_fed && member.stream->IsConnected();
+    const Member* source = can_subscribe ? SelectSource(member.node->site) : nullptr;
+    const bool is_forwarded =
+        member.forwarded_feed.Update({.now = now,
+                                      .source = source == nullptr || source == &member ? nullptr : source->node,
+                                      .scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node),
+                                      .highest_scl = first_acknowledged_lsn_,
+                                      .is_paused = pause >= options.spare_delay,
+                                      .is_suspect = pause >= kLongPauseDelayCount * options.spare_delay},
+                                     options, *member.stream);
+    const bool is_direct = member.is_fed && !is_forwarded;
+    if (std::exchange(member.is_direct, is_direct) == is_direct) continue;
+    if (is_forwarded) RecordProbe("volume.log_forwarding_started");
     member.stream->GetLoop().Post([stream = member.stream] { stream->Resend(); });
   }
 }
@@ -197,7 +246,7 @@ void LogReplicator::DropDistributedBatches() {
 std::optional<Lsn> LogReplicator::CollectMissingChunks(const Node& node, Lsn /*after_lsn*/, std::string& output) {
   const std::scoped_lock lock(mutex_);
   const auto member = std::ranges::find(members_, &node, &Member::node);
-  if (member == members_.end() || !member->is_fed) return std::nullopt;
+  if (member == members_.end() || !member->is_direct) return std::nullopt;
   DropDistributedBatches();
   const Batch* oldest_pending = tracker_.GetOldestBatch();
   const auto get_end = [](const BatchPointer& batch) { return batch->end; };

@@ -5,11 +5,13 @@
 #include <span>
 
 #include "volume/writer/chunk_replicator.h"
+#include "volume/writer/forwarded_feed.h"
 
 namespace hexad::volume {
 
 // Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down, or commits
-// pause while a voter of its site lags. That decision needs neither etcd nor a controller.
+// pause while a voter of its site lags. That decision needs neither etcd nor a controller. Under load, one
+// voter of each site forwards the batches to the others.
 class LogReplicator final : public ChunkReplicator {
  public:
   // SendBatch runs on `loop`. `kept_batches` are those above VDL, up to `log_end_lsn`.
@@ -29,7 +31,12 @@ class LogReplicator final : public ChunkReplicator {
     AppendStream* stream;
     // One of the two voters of its site that always get the log.
     bool is_primary = false;
+    // The primary of its site that the others subscribe to.
+    bool is_source = false;
+    // It gets the log, and does so from the writer.
     bool is_fed = false;
+    bool is_direct = false;
+    ForwardedFeed forwarded_feed;
     // Another member of its site had acknowledged this LSN at this time.
     Lsn peer_lsn;
     TimePoint peer_time;
@@ -45,7 +52,12 @@ class LogReplicator final : public ChunkReplicator {
   // Returns false if a site has no voter that answers.
   bool SelectPrimaries();
   void DetectStalledPrimaries(TimePoint now, bool is_paused);
-  void SelectFedMembers(TimePoint now);
+  void SelectFedMembers(TimePoint now, Duration pause);
+  // Returns true if the log's rate calls for forwarding.
+  bool MeasureRate(TimePoint now);
+  // Elects one if need be. Null if the site has no primary.
+  const Member* SelectSource(const std::string& site);
+  void SelectDirectMembers(TimePoint now, Duration pause);
   void DropDistributedBatches();
   EventLoop& SelectLoop(const Node& node);
   void HandleAcknowledgement() override;
@@ -70,6 +82,10 @@ class LogReplicator final : public ChunkReplicator {
   // The oldest pending batch, and since when it has been that. Lsn() while none is pending.
   Lsn oldest_pending_lsn_;
   TimePoint oldest_pending_time_;
+  // The bytes of the batches since `rate_start_time_`.
+  size_t rate_bytes_ = 0;
+  TimePoint rate_start_time_;
+  TimePoint forwarding_end_time_ = TimePoint::min();
   // The highest SCL that any primary has had, and that all have had.
   Lsn first_acknowledged_lsn_;
   Lsn last_acknowledged_lsn_;

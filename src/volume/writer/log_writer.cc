@@ -36,6 +36,8 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
     encoder_ = std::make_unique<DataBatchEncoder>(log.segment_lsns);
   } else {
     sealer_loop = state.log_loops.front();
+    // Every commit passes these twice, so they should not wait for a session loop's time slice to end.
+    for (EventLoop* loop : state.log_loops) state.environment.ShortenTimeSlice(*loop);
     encoder_ = std::make_unique<LogBatchEncoder>(state.options, log.log_end_lsn, log.segment_lsns);
     log_ = std::make_unique<LogReplicator>(context_, *sealer_loop, log.log_end_lsn, kept_batches, GetCommitCallbacks());
     replicators_.push_back(log_.get());

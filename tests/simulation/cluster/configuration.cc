@@ -195,6 +195,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   if (random.DrawBoolean()) DrawDeltaOptions(random, configuration.storage);
   volume.uses_distributors = random.DrawBoolean(0.8);
   volume.max_distribution_lag = random.DrawChoice<Duration>({5ms, 200ms, 200ms});
+  volume.min_forwarded_log_rate = random.DrawChoice({size_t{0}, size_t{0}, 16 * kKiB, volume.min_forwarded_log_rate});
   return configuration;
 }
 

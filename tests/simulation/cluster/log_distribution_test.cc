@@ -201,5 +201,120 @@ TEST_P(LogDistributionTest, SparesGetNothingWhileEveryLinkIsSlow) {
   });
 }
 
+TEST_P(LogDistributionTest, WriterBuildsNoChunksWhileDistributorsDeliverThem) {
+  RunTest([&] {
+    Scenario::CutPower(scenario_->GetControllers());
+    uint64_t build_count = GetProbeCount("volume.chunks_built");
+    EXPECT_GT(build_count, 0);
+    RunCommits(2s);
+    EXPECT_EQ(GetProbeCount("volume.chunks_built"), build_count);
+
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    RunCommits(4s);
+    build_count = GetProbeCount("volume.chunks_built");
+    const Lsn commit_lsn = writer_->GetOldestSnapshot();
+    RunCommits(2s);
+    EXPECT_EQ(GetProbeCount("volume.chunks_built"), build_count);
+    EXPECT_GE(FetchWriterStatus().distributed_lsn(), commit_lsn.GetValue());
+  });
+}
+
+// RunCommits writes about twice the rate from which log nodes forward.
+class LogForwardingTest : public LogDistributionTest {
+ protected:
+  static constexpr double kMaxForwardedCopyCount = 3.3;
+
+  LogForwardingTest() { configuration_.volume.min_forwarded_log_rate = 25 * kCommitBytes; }
+
+  void RunForwardingTest(const std::function<void()>& script) {
+    RunTest([&] {
+      Scenario::CutPower(scenario_->GetControllers());
+      ASSERT_LT(MeasureCopyCount(), kMaxForwardedCopyCount);
+      script();
+    });
+  }
+
+  Duration MeasureLongestCommit(Duration duration) {
+    Duration longest_duration{};
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; Sleep(20ms)) {
+      const TimePoint start_time = GetTime();
+      EXPECT_EQ(CommitRandomPage(), absl::OkStatus());
+      longest_duration = std::max(longest_duration, GetTime() - start_time);
+    }
+    return longest_duration;
+  }
+
+  // The first voter of a site is its source, and the second subscribes.
+  Machine& GetSubscriber(const std::string& site) {
+    const pb::Membership membership = ListUsedMemberships(scenario_->ReadVolume()).back();
+    const auto source = std::ranges::find(membership.voters(), site, &pb::Copy::site);
+    return scenario_->GetMachine(
+        std::ranges::find(std::next(source), membership.voters().end(), site, &pb::Copy::site)->node());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogForwardingTest, testing::Range<uint64_t>(1, 3));
+
+TEST_P(LogForwardingTest, EndsWithTheLoad) {
+  RunForwardingTest([&] {
+    Sleep(4s);
+    const uint64_t forwarded_count = GetProbeCount("storage.forwarded_log_batch");
+    ASSERT_EQ(CommitRandomPage(), absl::OkStatus());
+    Sleep(200ms);
+    EXPECT_EQ(GetProbeCount("storage.forwarded_log_batch"), forwarded_count);
+    EXPECT_EQ(GetProbeCount("storage.distributor_reset"), 0);
+  });
+}
+
+TEST_P(LogForwardingTest, SourceIsKilled) {
+  RunForwardingTest([&] {
+    GetDistributor("b").Kill();
+    EXPECT_LT(MeasureLongestCommit(5s), 20ms);
+    EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount);
+  });
+}
+
+TEST_P(LogForwardingTest, SourceStallsInASiteOutage) {
+  RunForwardingTest([&] {
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    EXPECT_LT(MeasureLongestCommit(4s), 20ms);
+    EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount - 1);
+    GetDistributor("b").Pause();
+    EXPECT_LT(MeasureLongestCommit(3s), 50ms);
+    GetDistributor("b").Resume();
+  });
+}
+
+TEST_P(LogForwardingTest, NoSourceReachesItsSubscribers) {
+  RunForwardingTest([&] {
+    scenario_->SetLinksBlocked(scenario_->GetLogNodes(), scenario_->GetLogNodes(), true);
+    EXPECT_LT(MeasureLongestCommit(200ms), 50ms);
+    EXPECT_LT(MeasureLongestCommit(5s), 20ms);
+    scenario_->SetLinksBlocked(scenario_->GetLogNodes(), scenario_->GetLogNodes(), false);
+    RunCommits(8s);
+    EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount);
+  });
+}
+
+TEST_P(LogForwardingTest, ForwardedBatchWaitsForTheWritersEarlierOnes) {
+  configuration_.storage.fetch_timeout = 3s;
+  configuration_.volume.max_queue_bytes = size_t{1} << 20;
+  RunForwardingTest([&] {
+    const Machines source = {&GetDistributor("b")};
+    const Machines subscriber = {&GetSubscriber("b")};
+    Sleep(4s);
+    // The subscription connects only with the second SYN, one second later.
+    scenario_->SetLinksBlocked(source, subscriber, true);
+    RunCommits(900ms);
+    scenario_->SetLinksBlocked({&writer_->GetMachine()}, subscriber, true);
+    scenario_->SetLinksBlocked(source, subscriber, false);
+    RunCommits(700ms);
+    scenario_->SetLinksBlocked({&writer_->GetMachine()}, subscriber, false);
+    RunCommits(1s);
+    EXPECT_EQ(GetProbeCount("storage.distributor_reset"), 0);
+    EXPECT_GT(GetProbeCount("storage.forwarded_batch_waited"), 0);
+  });
+}
+
 }  // namespace
 }  // namespace hexad::simulation
