@@ -87,6 +87,8 @@ class RecoveryAttempt {
     return log;
   }
 
+  std::set<const Node*> ListFencedDataNodes() { return copies_.ListFencedDataNodes(); }
+
  private:
   void AdoptReadPoints(const pb::FenceReply& reply) {
     const Lsn durable_lsn = Lsn::FromValue(reply.durable_lsn());
@@ -307,7 +309,6 @@ class RecoveryAttempt {
       RecordProbe("recovery.log_flag_set");
       log.start_segment_lsns = log.segment_lsns;
     }
-    log.fenced_nodes = copies_.ListFencedDataNodes();
     log.log_end_lsn = kept.log_end_lsn.value_or(start_lsn);
     pb::Cut& cut = *log.volume_epoch.mutable_cuts()->rbegin();
     cut.set_uses_log_segment(true);
@@ -374,9 +375,12 @@ RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, Misse
   monitor.Start();
   while (true) {
     if (is_deposed) SleepUntil(kNoDeadline);
-    absl::StatusOr<RecoveredLog> log = RecoveryAttempt(context).Run();
+    RecoveryAttempt attempt(context);
+    absl::StatusOr<RecoveredLog> log = attempt.Run();
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
+      // Only now, because the recovery has waited for no more than a read quorum of them.
+      if (UsesLogSegment(log->volume_epoch)) log->fenced_nodes = attempt.ListFencedDataNodes();
       monitor.Stop();
       return *std::move(log);
     }
