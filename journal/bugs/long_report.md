@@ -11,8 +11,8 @@ storage and finished its 170 s, but rolling back the long chains still made a sc
 still read some 400 pages for each scan, and got 72000 at 118 s (111 s without). A full cache would gain nothing. A longer default age would
 hold more redo on every node, which worsens `disks/old_snapshot_fills_disks_and_refuses_writes`.
 
-**72000 is fixed** by [pinned snapshots](../decisions/pinned_snapshots.md).
+**72000 is fixed** by [pinned snapshots](../decisions/pinned_snapshots.md), and the speed by [caching old versions](../decisions/old_version_cache.md).
 
 **Tests.** `tests/cases/standalone/long_report.py` and `LongSnapshotTest` require the snapshot's rows after the redo has exceeded the nodes' memory.
-The script used to compare two durations for 400 s. `KnownIssue.OldSnapshotReadsCachedTableFromStorage` now counts the reads that cause that ratio, and
+The script used to compare two durations for 400 s. `RepeatedScanAtOldSnapshotReadsNothing` now counts the reads that caused that ratio, and
 `OldSnapshotTakesOneMoreRoundOnce` bounds the scan's rounds of reads in simulated time.

@@ -28,6 +28,7 @@ hexad_add_library(engine
     cache/frame_pool.cc
     cache/interruptible_wait.cc
     cache/load_throttle.cc
+    cache/old_version_cache.cc
     cache/page_allocator.cc
     cache/snapshot_manager.cc
     cache/undo_log.cc

@@ -26,6 +26,7 @@ class BTreeEngine final : public Engine {
       : background_loop_(environment.CreateEventLoop("engine")), engine_(environment, volume, options, [this] {
           Spawn(background_loop_, [this] { RunMaintenance(engine_); });
         }) {
+    Spawn(background_loop_, [this] { engine_.pool.GetOldVersions().Run(engine_.loops.GetCurrentIndex()); });
     environment.GetMetrics().AddCollector([this](MetricSink& sink) { CollectMetrics(sink); });
   }
 
@@ -129,6 +130,7 @@ class BTreeEngine final : public Engine {
     for (size_t index = 0; index < frames.GetInitializedFrameCount(); ++index) {
       Frame& frame = frames.GetFrame(index);
       const PageId page_id = frame.GetPageId();
+      if (OldVersionCache::IsVersionId(page_id)) continue;
       if (const SharedLatch latch = engine_.pool.TryLatchShared(frame, page_id, loop, Access::kScan)) {
         ObserveFrame(engine_.volume, FrameEvent::kRetained, page_id, latch.GetPage());
       }

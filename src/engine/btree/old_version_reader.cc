@@ -21,6 +21,7 @@ void OldVersionReader::ReadVersion(SharedLatch& latch, Lsn snapshot, Page& resul
   if (pool_.TryRollBackPage(latch, snapshot, context_.loop, result)) return;
   MarkSnapshotOld(snapshot);
   pool_.ReadStoredVersion(page_id, snapshot, context_, result);
+  pool_.GetOldVersions().AddVersion(page_id, snapshot, result, context_.loop);
 }
 
 void OldVersionReader::MarkSnapshotOld(Lsn snapshot) {
@@ -33,7 +34,12 @@ bool OldVersionReader::StartRead(PageId page_id, Lsn snapshot, std::optional<std
   if (quota_ == nullptr) return false;
   if (GetState(page_id, snapshot) != State::kAbsent) return true;
   std::shared_ptr<Read> read;
-  if (Frame* const frame = pool_.FindFrame(page_id); frame != nullptr && !frame->is_loading) {
+  if (const SharedLatch version =
+          pool_.GetOldVersions().TryLatchVersion(page_id, snapshot, context_.loop, Access::kScan)) {
+    read = std::make_shared_for_overwrite<Read>();
+    read->page = version.GetPage();
+    read->is_valid = read->is_finished = true;
+  } else if (Frame* const frame = pool_.FindFrame(page_id); frame != nullptr && !frame->is_loading) {
     SharedLatch latch = pool_.TryLatchShared(*frame, page_id, context_.loop, Access::kScan);
     if (!latch) return false;
     if (key ? CoversKey(latch.GetPage(), *key) : !IsPartialPage(latch.GetPage())) {
@@ -56,6 +62,7 @@ bool OldVersionReader::StartRead(PageId page_id, Lsn snapshot, std::optional<std
     const TimePoint start_time = GetTime();
     try {
       pool.ReadStoredVersion(page_id, snapshot, {.loop = loop}, read->page);
+      pool.GetOldVersions().AddVersion(page_id, snapshot, read->page, loop);
       read->is_valid = true;
     } catch (const Error&) {
       // Whoever needs the page repeats the read and reports its error, unless it has waited for this one to time out.

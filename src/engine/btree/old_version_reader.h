@@ -2,7 +2,7 @@
 //
 // The cache holds only the newest version of a page, and its before-images leave with it. So at an old snapshot,
 // loading a page costs a round of reads that shows only that the page is too new. After that has happened, uncached
-// pages are read at the snapshot at once, into private memory.
+// pages are read at the snapshot at once, into private memory. OldVersionCache keeps those of a long snapshot.
 #pragma once
 
 #include <deque>

@@ -28,6 +28,7 @@ void ScanReadAhead::ReadLeaf(std::span<const PageId> leaves, Access access, Page
 }
 
 void ScanReadAhead::PrefetchPage(PageId page_id, Access access) {
+  if (reader_.GetPool().GetOldVersions().HasVersion(page_id, snapshot_)) return;
   if (is_snapshot_old_) {
     reader_.GetOldVersionReader().StartRead(page_id, snapshot_);
   } else {
@@ -42,6 +43,7 @@ void ScanReadAhead::AdjustWindow(PageId page_id) {
   if (const Frame* const frame = state == kAbsent ? pool.FindFrame(page_id) : nullptr) {
     state = frame->is_loading ? kReading : kFinished;
   }
+  if (state == kAbsent && pool.GetOldVersions().HasVersion(page_id, snapshot_)) state = kFinished;
   if (shrunk_leaf_count_ > 0) {
     --shrunk_leaf_count_;
   } else if (state == kAbsent) {

@@ -10,7 +10,7 @@ namespace hexad::engine {
 //
 // The window doubles with each round of reads. Beyond BufferPool::GetReadAheadCount it grows only while the scan waits
 // for storage, and it shrinks when leaves are evicted before their use, so a slow client holds few frames. Once a leaf
-// is too new for the snapshot and has no before-image, the rest are read at the snapshot and not cached. For one fiber.
+// is too new for the snapshot and has no before-image, the rest are read at the snapshot. For one fiber.
 class ScanReadAhead {
  public:
   ScanReadAhead(SnapshotReader& reader, Lsn snapshot) : reader_(reader), snapshot_(snapshot) {}

@@ -5,12 +5,12 @@
 namespace hexad::engine {
 
 PageView SnapshotReader::ReadPage(PageId page_id, Lsn snapshot) {
-  if (const Page* const page = FindOldVersion(page_id, snapshot)) return CreateView({}, *page);
+  if (std::optional<PageView> view = FindOldVersion(page_id, snapshot)) return *std::move(view);
   return GetVersion(pool_.LatchShared(page_id, context_), snapshot);
 }
 
 PageView SnapshotReader::ReadCell(PageId page_id, std::string_view key, Lsn snapshot) {
-  if (const Page* const page = FindOldVersion(page_id, snapshot)) return CreateView({}, *page);
+  if (std::optional<PageView> view = FindOldVersion(page_id, snapshot)) return *std::move(view);
   if (old_version_reader_.IsSnapshotOld(snapshot) && old_version_reader_.StartRead(page_id, snapshot, key)) {
     if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return CreateView({}, *page);
   }
@@ -19,15 +19,19 @@ PageView SnapshotReader::ReadCell(PageId page_id, std::string_view key, Lsn snap
   return GetVersion(pool_.LatchLeafShared(page_id, key, context_), snapshot);
 }
 
-const Page* SnapshotReader::FindOldVersion(PageId page_id, Lsn snapshot) {
-  if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return page;
-  if (use_count_ == 0) return nullptr;
+std::optional<PageView> SnapshotReader::FindOldVersion(PageId page_id, Lsn snapshot) {
+  if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) return CreateView({}, *page);
+  if (SharedLatch latch = pool_.GetOldVersions().TryLatchVersion(page_id, snapshot, context_.loop, Access::kNormal)) {
+    const Page& page = latch.GetPage();
+    return CreateView(std::move(latch), page);
+  }
+  if (use_count_ == 0) return std::nullopt;
   for (OldVersion& version : old_versions_) {
     if (version.page_id != page_id || version.snapshot != snapshot) continue;
     version.last_use = ++use_count_;
-    return version.page.get();
+    return CreateView({}, *version.page);
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 PageView SnapshotReader::GetVersion(SharedLatch latch, Lsn snapshot) {
@@ -49,6 +53,9 @@ void SnapshotReader::CopyPage(PageId page_id, Lsn snapshot, Access access, Page&
   if (const Page* const page = old_version_reader_.WaitForVersion(page_id, snapshot)) {
     result = *page;
     if (access == Access::kScan) old_version_reader_.DiscardVersion(page_id, snapshot);
+  } else if (const SharedLatch version =
+                 pool_.GetOldVersions().TryLatchVersion(page_id, snapshot, context_.loop, access)) {
+    result = version.GetPage();
   } else if (SharedLatch latch = pool_.LatchShared(page_id, context_, access); latch.GetPage().lsn <= snapshot) {
     result = latch.GetPage();
   } else {

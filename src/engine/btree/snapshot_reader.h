@@ -75,7 +75,7 @@ class SnapshotReader {
     return {std::move(latch), page};
   }
   PageView ReadCell(PageId page_id, std::string_view key, Lsn snapshot);
-  const Page* FindOldVersion(PageId page_id, Lsn snapshot);
+  std::optional<PageView> FindOldVersion(PageId page_id, Lsn snapshot);
   // The page in `latch` as of `snapshot`.
   PageView GetVersion(SharedLatch latch, Lsn snapshot);
   PageView ReadHintedLeaf(PageId root, std::string_view key, Lsn snapshot, const LeafHint& hint);

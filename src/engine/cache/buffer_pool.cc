@@ -332,6 +332,8 @@ void BufferPool::CollectMetrics(MetricSink& sink) {
                   states_.SumCounters(loops_, &LoopState::rollback_count));
   sink.AddCounter("hexad_engine_old_version_reads_total", "Old page versions read from the volume.",
                   states_.SumCounters(loops_, &LoopState::old_version_read_count));
+  sink.AddCounter("hexad_engine_cached_old_versions_total", "Old page versions that the cache kept for long snapshots.",
+                  static_cast<double>(old_versions_.GetAddedCount()));
   sink.AddGauge("hexad_engine_cache_bytes", "Memory that the page cache has touched.",
                 static_cast<double>(frames_.GetInitializedFrameCount() * sizeof(Page)));
   sink.AddGauge("hexad_engine_undo_bytes", "Memory that holds before-images.",

@@ -18,6 +18,7 @@
 #include "engine/cache/frame_pool.h"
 #include "engine/cache/load_throttle.h"
 #include "engine/cache/miss_filter.h"
+#include "engine/cache/old_version_cache.h"
 #include "engine/cache/page_load.h"
 #include "engine/cache/undo_log.h"
 #include "engine/engine.h"
@@ -44,6 +45,7 @@ class BufferPool {
              LoopRegistry& loops);
 
   FramePool& GetFrames() { return frames_; }
+  OldVersionCache& GetOldVersions() { return old_versions_; }
   // How many pages a reader should load ahead of need.
   [[nodiscard]] size_t GetReadAheadCount() const { return read_ahead_count_; }
 
@@ -197,6 +199,7 @@ class BufferPool {
   // With this many loads into ordinary frames in progress, cells are read into compact ones.
   const size_t min_compact_prefetch_count_;
   UndoLog undo_log_;
+  OldVersionCache old_versions_{frames_, undo_log_, snapshots_};
   MissFilter miss_filter_;
   CancelledReads cancelled_reads_;
   LoadThrottle throttle_{frames_, max_prefetch_count_};

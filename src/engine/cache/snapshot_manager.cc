@@ -25,6 +25,20 @@ void Snapshot::AcquireSame(const Snapshot& other) {
   is_held_ = true;
 }
 
+bool Snapshot::TryAcquireHeld(Lsn lsn) {
+  Release();
+  for (loop_ = 0; loop_ < manager_.loops_.GetCount(); ++loop_) {
+    auto& state = manager_.states_[loop_];
+    const std::scoped_lock lock(state.lock);
+    if (std::ranges::find(state.snapshots, lsn, &Snapshot::lsn_) == state.snapshots.end()) continue;
+    lsn_ = lsn;
+    state.snapshots.push_back(*this);
+    is_held_ = true;
+    break;
+  }
+  return is_held_;
+}
+
 void Snapshot::Release() {
   if (!is_held_) return;
   auto& state = manager_.states_[loop_];

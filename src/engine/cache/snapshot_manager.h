@@ -22,6 +22,8 @@ class Snapshot : public boost::intrusive::list_base_hook<> {
   void Acquire(LoopIndex loop, Lsn minimum = {});
   // Takes the position of `other`, which is held.
   void AcquireSame(const Snapshot& other);
+  // Takes `lsn` if another snapshot holds it.
+  [[nodiscard]] bool TryAcquireHeld(Lsn lsn);
   void Release();
 
   [[nodiscard]] bool IsHeld() const { return is_held_; }

@@ -9,7 +9,6 @@
 #include "absl/strings/str_split.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
-#include "simulation/known_issue.h"
 #include "simulation/simulator.h"
 #include "unit/server/test_client.h"
 #include "unit/sql/sql_fixture.h"
@@ -438,23 +437,56 @@ TEST_P(RoleTest, OldSnapshotTakesOneMoreRoundOnce) {
   });
 }
 
-// See journal/bugs/long_report.md.
-TEST(KnownIssueTest, DISABLED_OldSnapshotReadsCachedTableFromStorage) {
-  simulation::ExpectRequirement([](uint64_t /*seed*/, bool is_snapshot_old) {
-    size_t read_count = 0;
-    RunWithDatabase(Role::kWriter, [&](Database& database) {
-      const std::unique_ptr<TestClient> client = database.Connect();
-      if (is_snapshot_old)
-        client->RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM filler WHERE id = 0");
-      for (int count = 0; count < 3; ++count) database.Write("UPDATE accounts SET balance = balance + 1");
-      for (int count = 0; count < 2; ++count) {
-        const Database::Result scan =
-            database.MeasureRequest(*client, EncodeQuery("SELECT min(balance) FROM accounts"));
-        EXPECT_THAT(scan.reply, HasSubstr(is_snapshot_old ? "D:0 " : "D:3 "));
-        read_count = scan.read_count;
+TEST_P(RoleTest, RepeatedScanAtOldSnapshotReadsNothing) {
+  RunWithDatabase(GetParam(), [](Database& database) {
+    const std::unique_ptr<TestClient> client = database.Connect();
+    client->RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM filler WHERE id = 0");
+    // Each of these has more before-images than the cache keeps.
+    for (int count = 0; count < 3; ++count) database.Write("UPDATE accounts SET balance = balance + 1");
+    // Only a snapshot of over a second has its versions cached.
+    Sleep(2s);
+    const std::string scan = EncodeQuery("SELECT min(balance), sum(balance) FROM accounts");
+    const Database::Result first_result = database.MeasureRequest(*client, scan);
+    EXPECT_THAT(first_result.reply, HasSubstr("D:0:799980000 "));
+    EXPECT_GT(first_result.read_count, 0);
+    const Database::Result second_result = database.MeasureRequest(*client, scan);
+    EXPECT_EQ(second_result.reply, first_result.reply);
+    EXPECT_EQ(second_result.read_count, 0);
+  });
+}
+
+TEST_P(RoleTest, CachedTableStaysCachedForEachLongSnapshot) {
+  RunWithDatabase(GetParam(), [](Database& database) {
+    const std::string scan = EncodeQuery("SELECT sum(balance) FROM accounts");
+    const auto begin_report = [&] {
+      std::unique_ptr<TestClient> client = database.Connect();
+      client->RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      std::string reply = database.MeasureRequest(*client, scan).reply;
+      return std::pair(std::move(client), std::move(reply));
+    };
+    // Together these have more before-images than the cache keeps.
+    const auto update_all_rows = [&] {
+      for (int id = 0; id < 10 * kRowCount; id += kRowCount) {
+        database.Write(
+            fmt::format("UPDATE accounts SET balance = balance + 1 WHERE id >= {} AND id < {}", id, id + kRowCount));
+        Sleep(2s);
       }
-    });
-    return read_count == 0;
+    };
+    auto older_report = begin_report();
+    update_all_rows();
+    // A later report takes over the slot of one that has ended.
+    for (int count = 0; count < 3; ++count) {
+      auto newer_report = begin_report();
+      EXPECT_NE(newer_report.second, older_report.second);
+      update_all_rows();
+      for (const auto* report : {&older_report, &newer_report}) {
+        const Database::Result result = database.MeasureRequest(*report->first, scan);
+        EXPECT_EQ(result.reply, report->second);
+        EXPECT_EQ(result.read_count, 0);
+      }
+      older_report.first->RunQuery("COMMIT");
+      older_report = std::move(newer_report);
+    }
   });
 }
 

@@ -1,0 +1,25 @@
+# Old page versions in the cache
+
+## Problem
+
+The cache held only the newest version of a page, and before-images for a few seconds. So each scan of a cached table at an old snapshot read every changed page
+from storage, and [took 4 to 35 times as long](../bugs/long_report.md) as at a new snapshot. The target is twice.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More before-images | Tried earlier: rolling back long chains still took up to 22 times as long |
+| A separate cache of old versions | It needs its own memory, lookup and eviction, and the memory is idle without a report |
+| Cache only what a scan has read from storage | Built, but a report's first scan of each table stays slow, and many reports scan once |
+| Copy a page before its first change after the snapshot | A commit would copy 8 KiB and find a frame under its latches, and a snapshot is known to be long only after its first changes |
+| **A background fiber rolls changed pages back, into ordinary frames** | Chosen. The commit path did not change |
+
+## Choices
+
+- **A version is a frame under another id,** whose highest byte names one of 16 slots. The table, the latches and the eviction are those of every page.
+  The frame has the snapshot's LSN, so a reused slot cannot give another snapshot's version.
+- **A pass needs before-images only since the previous pass.** It rolls a page back to that pass's position, and keeps the result if its LSN is at or below the snapshot.
+  A pass that is too late loses nothing but speed.
+- **Versions leave as scanned pages do,** and the passes of one snapshot displace at most a 16th of a full cache. A table far beyond that is not cached for new snapshots either.
+- **A read at a new snapshot pays one comparison,** with the newest long snapshot.
