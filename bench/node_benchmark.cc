@@ -1,6 +1,7 @@
 // Drives one storage node's WAL, page store and read path on a real disk, without a network. It updates and reads
 // uniformly chosen rows at fixed rates, and checks every read. journal/decisions/delta_files.md has the results.
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
@@ -12,6 +13,7 @@
 #include "runtime/system_environment.h"
 #include "storage/copy/chunk_indexer.h"
 #include "storage/copy/manifest.h"
+#include "storage/deltas/delta_loader.h"
 #include "storage/deltas/delta_writer.h"
 #include "storage/pages/materializer.h"
 #include "storage/service/batch_read.h"
@@ -23,7 +25,7 @@ namespace {
 // A row is a keyed cell: its header, a key of one byte, the LSN of its last update, and a payload.
 constexpr size_t kRowBytes = 80;
 constexpr size_t kValueOffset = 2;
-constexpr size_t kRowsPerPage = 96;
+constexpr size_t kMaxRowsPerPage = 96;
 constexpr size_t kPagesPerLoadChunk = 32;
 // This fraction of the pages is hot.
 constexpr size_t kHotPageDivisor = 1000;
@@ -38,6 +40,7 @@ struct BenchmarkOptions {
   std::filesystem::path directory = std::filesystem::temp_directory_path();
   size_t page_count = 1'000'000;
   size_t copy_count = 40;
+  size_t rows_per_page = kMaxRowsPerPage;
   size_t random_row_bytes = kRowBytes;
   double record_rate = 11'750;
   double read_rate = 5'700;
@@ -50,6 +53,9 @@ struct BenchmarkOptions {
   size_t cache_mebibytes = 0;
   int duration_seconds = 1800;
   int report_seconds = 60;
+  bool should_restart = false;
+  // Set by the process that has run the load, for the one that replaces it.
+  bool is_restarted = false;
 };
 
 // Counters since the start of the process.
@@ -110,6 +116,8 @@ StorageOptions CreateStorageOptions(const BenchmarkOptions& options) {
   storage.max_redo_age = std::chrono::duration_cast<Duration>(age_seconds * 1s);
   storage.redo_memory_bytes =
       options.redo_mebibytes > 0 ? options.redo_mebibytes << 20 : static_cast<size_t>(scale * kFullNodeRedoBytes);
+  // A file has as many images as one of full pages does. An image takes about a row's size more than its rows.
+  storage.max_page_file_bytes = storage.max_page_file_bytes * (options.rows_per_page + 1) / (kMaxRowsPerPage + 1);
   if (!options.uses_deltas) storage.max_delta_file_count = 0;
   // A count for each `max_redo_age`, so it is scaled with that.
   storage.min_deferred_page_count =
@@ -146,13 +154,14 @@ class NodeBenchmark {
   void LoadPages() {
     for (size_t number = 0; number < pages_.size(); ++number) {
       std::vector<std::string> rows;
-      rows.reserve(kRowsPerPage);
-      for (size_t index = 0; index < kRowsPerPage; ++index) rows.push_back(CreateRow(index));
+      rows.reserve(options_.rows_per_page);
+      for (size_t index = 0; index < options_.rows_per_page; ++index) rows.push_back(CreateRow(index));
       std::string operations;
       AppendInitialize(operations);
       AppendInsertCells(operations, 0, std::vector<std::string_view>(rows.begin(), rows.end()));
       AddRecord(number, operations);
-      if (number % (kPagesPerLoadChunk * copies_.size()) != 0 && number + 1 < pages_.size()) continue;
+      const size_t chunk_page_count = kPagesPerLoadChunk * kMaxRowsPerPage / options_.rows_per_page;
+      if (number % (chunk_page_count * copies_.size()) != 0 && number + 1 < pages_.size()) continue;
       CommitRecords();
       while (materializer_.GetAcknowledgementDelay() > 0ns) Sleep(storage_options_.maintenance_period);
     }
@@ -193,7 +202,7 @@ class NodeBenchmark {
   };
 
   // The row that the record at `lsn` updates.
-  static size_t GetRowIndex(Lsn lsn) { return lsn.GetValue() % kRowsPerPage; }
+  [[nodiscard]] size_t GetRowIndex(Lsn lsn) const { return lsn.GetValue() % options_.rows_per_page; }
 
   [[nodiscard]] PageId GetPageId(size_t number) const {
     return {static_cast<SegmentId>(number % copies_.size()), static_cast<PageIndex>(number / copies_.size())};
@@ -346,6 +355,40 @@ class NodeBenchmark {
   Samples samples_;
 };
 
+// Does what a node's start does with its disk. A node listens after CopyStore::Start and `delta_load_timeout`.
+void MeasureRestart(Environment& environment, const BenchmarkOptions& options) {
+  const TimePoint start_time = GetTime();
+  const StorageOptions& storage_options = *new StorageOptions(CreateStorageOptions(options));
+  const absl::StatusOr<pb::Manifest> manifest = ReadManifest(environment.GetDisk());
+  CheckStatus(manifest.status());
+  CopyStore& store = *new CopyStore(environment, storage_options, *manifest);
+  CheckStatus(store.Recover(/*known_position=*/0));
+  store.Start();
+  const TimePoint recovery_time = GetTime();
+  StartLoadingDeltas(store, 1h);
+  size_t page_count = 0;
+  for (const auto& [segment, copy] : store.GetCopies()) {
+    HEXAD_CHECK(copy->IsUsable() && copy->HasLoadedDeltas(), "the copy of segment {} was not loaded", segment);
+    page_count += copy->pages.GetPageLimit();
+  }
+  HEXAD_CHECK(page_count == options.page_count, "{} pages were loaded, expected {}", page_count, options.page_count);
+  fmt::print("restart: pages={} wal_mb={:.0f} recovery_s={:.2f} redo_memory_mb={:.0f} delta_load_s={:.2f}\n",
+             page_count, static_cast<double>(store.GetWal().GetFileBytes()) / kMegabyte,
+             (recovery_time - start_time) / 1.0s, static_cast<double>(store.GetIndexedBytes()) / kMegabyte,
+             (GetTime() - recovery_time) / 1.0s);
+  std::fflush(stdout);
+}
+
+// The process keeps its id, and so its directory. Its node ends as in a crash.
+[[noreturn]] void RestartProcess(std::span<char*> arguments) {
+  std::string flag = "--restarted";
+  std::vector<char*> new_arguments(arguments.begin(), arguments.end());
+  new_arguments.insert(new_arguments.end(), {flag.data(), nullptr});
+  execv("/proc/self/exe", new_arguments.data());
+  CheckStatus(absl::ErrnoToStatus(errno, "execv"));
+  EndProcess(EXIT_FAILURE);
+}
+
 int RunCommand(int argc, char** argv) {
   BenchmarkOptions options;
   CLI::App app("Measures one storage node under sparse updates, and prints CSV");
@@ -354,6 +397,8 @@ int RunCommand(int argc, char** argv) {
       ->check(CLI::ExistingDirectory);
   app.add_option("--pages", options.page_count)->check(CLI::Range(1000, 100'000'000));
   app.add_option("--copies", options.copy_count)->check(CLI::Range(6, 1000));
+  app.add_option("--rows-per-page", options.rows_per_page, "With few, a small disk holds as many pages as a full node")
+      ->check(CLI::Range(size_t{2}, kMaxRowsPerPage));
   app.add_option("--random-bytes", options.random_row_bytes, "The incompressible part of each row")
       ->check(CLI::Range(size_t{0}, kRowBytes));
   app.add_option("--record-rate", options.record_rate, "Updates/s")->check(CLI::PositiveNumber);
@@ -372,6 +417,8 @@ int RunCommand(int argc, char** argv) {
   app.add_option("--cache", options.cache_mebibytes, "The node's page cache, in MiB");
   app.add_option("--duration", options.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--report", options.report_seconds, "Seconds for each line")->check(CLI::PositiveNumber);
+  app.add_flag("--restart", options.should_restart, "Crash after the load, and measure the start that follows");
+  app.add_flag("--restarted", options.is_restarted)->group("");
   CLI11_PARSE(app, argc, argv);
 
   options.directory /= fmt::format("hexad_node_benchmark_{}", getpid());
@@ -379,9 +426,14 @@ int RunCommand(int argc, char** argv) {
   const absl::StatusOr<SystemEnvironment*> environment = CreateSystemEnvironment({.data_directory = options.directory});
   CheckStatus(environment.status());
   (*environment)->RunFiber([&] {
-    NodeBenchmark& benchmark = *new NodeBenchmark(**environment, options);
-    benchmark.LoadPages();
-    benchmark.RunLoad();
+    if (options.is_restarted) {
+      MeasureRestart(**environment, options);
+    } else {
+      NodeBenchmark& benchmark = *new NodeBenchmark(**environment, options);
+      benchmark.LoadPages();
+      benchmark.RunLoad();
+      if (options.should_restart) RestartProcess({argv, static_cast<size_t>(argc)});
+    }
     // The node cannot be stopped, and its background loop may be creating a file. So its directory goes first.
     const std::filesystem::path removed_directory = options.directory.native() + ".removed";
     std::filesystem::rename(options.directory, removed_directory);
