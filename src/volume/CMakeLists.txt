@@ -28,11 +28,11 @@ hexad_add_library(volume
     reader/batch_reader.cc
     reader/copy_selector.cc
     reader/copy_verifier.cc
-    reader/local_copies.cc
     reader/page_reader.cc
     reader/verification_service.cc
     reader/pending_reads.cc
     reader/read_relays.cc
+    reader/read_targets.cc
     replica/forwarding_tree.cc
     replica/log_service.cc
     replica/redo_backlog.cc

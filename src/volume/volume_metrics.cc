@@ -62,16 +62,13 @@ void ExportReplicaLag(const std::string& replica_name, double lag_seconds, Metri
 void ExportMetrics(const ReadCounters& counters, MetricSink& sink) {
   sink.AddCounter("hexad_read_queue_seconds_total", "Time that batched reads have waited for their batch to leave.",
                   static_cast<double>(counters.queue_wait_us) / 1e6);
-  uint64_t batch_count = counters.batch_counts.back();
-  for (size_t index = counters.batch_counts.size() - 1; index-- > 0;) {
-    sink.AddCounter("hexad_slow_read_batches_total", "Messages of batched reads that took at least min_ms.",
-                    static_cast<double>(batch_count), {{"min_ms", std::to_string(1 << index)}});
-    batch_count += counters.batch_counts[index];
-  }
+  const LatencyHistogram& latencies = counters.batch_latencies;
+  sink.AddHistogram("hexad_read_message_seconds", "From sending a message of batched reads to its end.", latencies);
+  uint64_t batch_count = 0;
+  for (size_t index = 0; index < LatencyHistogram::kBucketCount; ++index) batch_count += latencies.GetCount(index);
   sink.AddCounter("hexad_read_batches_total", "Messages of batched reads that have ended.",
                   static_cast<double>(batch_count));
-  sink.AddCounter("hexad_read_batch_seconds_total", "The sum of those messages' latencies.",
-                  static_cast<double>(counters.batch_latency_us) / 1e6);
+  sink.AddCounter("hexad_read_batch_seconds_total", "The sum of those messages' latencies.", latencies.GetSumSeconds());
 }
 
 }  // namespace hexad::volume

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "protocol/compact_cell.h"
@@ -30,25 +31,42 @@ constexpr Duration kMaxBatchInterval = 2ms;
 constexpr Duration kRequestInterval = 50us;
 constexpr int kMaxRoundTripsPerInterval = 2;
 constexpr Duration kMaxWideBatchInterval = 8ms;
+// Overdue requests that exceed the budget of hedges are examined at least this often.
+constexpr Duration kHedgeCheckPeriod = 2ms;
+// As a Request's `earlier_attempt_count`: it duplicates reads only to measure its node, and is not hedged.
+constexpr int kProbeAttempt = -1;
+// One in this many reads may be duplicated.
+constexpr size_t kReadsPerProbe = 16;
 // Holds the versions of a typical request.
 constexpr size_t kArenaBlockBytes = 2048;
 
 }  // namespace
 
 struct BatchReader::Request {
+  [[nodiscard]] bool IsProbe() const { return earlier_attempt_count == kProbeAttempt; }
+
   const Node* node = nullptr;
   alignas(8) std::array<char, kArenaBlockBytes> arena_block;
   google::protobuf::Arena arena{arena_block.data(), arena_block.size()};
   pb::ReadBatchRequest& message = *google::protobuf::Arena::CreateMessage<pb::ReadBatchRequest>(&arena);
   // Constant once the request has been sent.
   std::vector<Read> reads;
-  // How many copies each of the reads has asked before, or 0 if the request goes through a relay.
+  // How many copies each of the reads has asked before, or at most 0 if the request goes through a relay.
   int earlier_attempt_count = 0;
   Lsn snapshot;
   TimePoint start_time;
-  // Whichever is set first has passed the unanswered reads on.
   bool is_overdue = false;
+  // Whichever is set first has passed the unanswered reads on.
+  bool is_hedged = false;
   bool is_finished = false;
+};
+
+struct BatchReader::Batch {
+  Lsn snapshot;
+  size_t read_count = 0;
+  std::vector<RequestPointer> requests;
+  // By node and attempt count, as each attempt has its own timeout and path.
+  absl::flat_hash_map<std::pair<const Node*, int>, Request*> open_requests;
 };
 
 std::optional<CellQuery> BatchReader::Read::GetSentQuery() const {
@@ -117,7 +135,7 @@ void BatchReader::Run() {
         SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count));
     std::unique_lock lock = LockWithSpinning(mutex_);
     is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
-    const Duration latency = selector_.GetMeanLatency();
+    const Duration latency = selector_.GetMedianLatency();
     const Duration interval = std::max(
         std::clamp<Duration>(latency / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval),
         std::min({request_count * kRequestInterval, kMaxRoundTripsPerInterval * latency, kMaxWideBatchInterval}));
@@ -133,54 +151,88 @@ void BatchReader::Run() {
 TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
   const TimePoint now = GetTime();
   const std::unique_lock lock = LockWithSpinning(mutex_);
-  for (auto entry = sent_requests_.begin(); entry != sent_requests_.end(); entry = sent_requests_.erase(entry)) {
+  auto entry = sent_requests_.begin();
+  for (; entry != sent_requests_.end(); entry = sent_requests_.erase(entry)) {
     const RequestPointer request = entry->second.lock();
     if (request == nullptr || request->is_finished) continue;
-    if (entry->first > now) return entry->first;
-    RecordProbe("volume.hedged_read");
+    if (entry->first > now) break;
     request->is_overdue = true;
-    selector_.MarkOverdue(*request->node, request->reads.size());
-    reads.insert(reads.end(), request->reads.begin(), request->reads.end());
+    selector_.MarkOverdue(*request->node);
+    if (!request->IsProbe()) unhedged_requests_.push_back(request);
   }
-  return kNoDeadline;
+  std::erase_if(unhedged_requests_, [&](const std::weak_ptr<Request>& pointer) {
+    const RequestPointer request = pointer.lock();
+    if (request == nullptr || request->is_finished) return true;
+    const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
+    if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay() &&
+        !selector_.MayHedge(*request->node, request->start_time)) {
+      return false;
+    }
+    RecordProbe("volume.hedged_read");
+    request->is_hedged = true;
+    selector_.RecordHedge(request->reads.size());
+    reads.insert(reads.end(), request->reads.begin(), request->reads.end());
+    return true;
+  });
+  return std::min(entry == sent_requests_.end() ? kNoDeadline : entry->first,
+                  unhedged_requests_.empty() ? kNoDeadline : now + kHedgeCheckPeriod);
 }
 
-BatchReader::Candidates BatchReader::FindCandidates(const Read& read, Lsn required_scl) const {
-  RoutePointer route = state_.topology.FindRoute(read.page_id.segment);
+BatchReader::Candidates BatchReader::FindCandidates(SegmentId segment, MemberSet asked_members,
+                                                    Lsn required_scl) const {
+  RoutePointer route = state_.topology.FindRoute(segment);
   if (route == nullptr) return {};
-  const MemberSet members = route->rule.GetVoters() & route->rule.GetFullCopies() & ~read.asked_members;
+  const MemberSet members = route->rule.GetVoters() & route->rule.GetFullCopies() & ~asked_members;
   const MemberSet complete_members = get_members_at_(*route, required_scl);
   return {std::move(route), members, complete_members};
 }
 
-ReadTarget BatchReader::ChooseLocalTarget(const Read& read, Lsn required_scl, TimePoint now) {
-  const SegmentId segment = read.page_id.segment;
-  if (segment >= local_copies_.size() || local_copies_[segment].expiry_time <= now) {
-    const auto [route, members, complete_members] = FindCandidates(read, required_scl);
-    if (route == nullptr || segment == kLogSegment) return {};
-    if (segment >= local_copies_.size()) local_copies_.resize(size_t{segment} + 1);
-    local_copies_[segment].AssignMembers(*route, selector_.SelectOwnSite(*route, members & complete_members), now);
+const SegmentTargets* BatchReader::FindSegmentTargets(SegmentId segment, Lsn required_scl, TimePoint now) {
+  if (segment >= segment_targets_.size() || segment_targets_[segment].expiry_time <= now) {
+    const auto [route, members, complete_members] = FindCandidates(segment, 0, required_scl);
+    if (route == nullptr || segment == kLogSegment) return nullptr;
+    if (segment >= segment_targets_.size()) segment_targets_.resize(size_t{segment} + 1);
+    segment_targets_[segment].AssignMembers(*route, members & complete_members, state_.options.site, now);
   }
-  const ReadTarget* const target = local_copies_[segment].ChooseTarget(read.page_id.index, is_node_avoided_);
-  return target == nullptr ? ReadTarget() : *target;
+  return &segment_targets_[segment];
 }
 
-std::pair<RoutePointer, MemberSet> BatchReader::SelectMembers(const Read& read, Lsn required_scl, bool prefers_own_site,
-                                                              TimePoint now) {
-  const auto [route, members, complete_members] = FindCandidates(read, required_scl);
+std::pair<RoutePointer, MemberSet> BatchReader::SelectMembers(const Read& read, Lsn required_scl, TimePoint now) {
+  const auto [route, members, complete_members] =
+      FindCandidates(read.page_id.segment, read.asked_members, required_scl);
   if (members == 0) return {};
-  std::unique_lock lock = LockWithSpinning(mutex_);
-  const MemberSet quick_members = selector_.SelectQuickMembers(*route, members, complete_members, now);
-  lock.unlock();
-  const MemberSet local_members = prefers_own_site ? selector_.SelectOwnSite(*route, quick_members) : 0;
-  return {route, local_members != 0 ? local_members : quick_members};
+  const std::unique_lock lock = LockWithSpinning(mutex_);
+  return {route, selector_.SelectQuickMembers(*route, members, complete_members, now)};
+}
+
+void BatchReader::AddRead(Batch& batch, Read read, const ReadTarget& target, Lsn required_scl,
+                          int earlier_attempt_count) {
+  Request*& request = batch.open_requests[{target.node, earlier_attempt_count}];
+  if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
+    request = batch.requests.emplace_back(std::make_shared_for_overwrite<Request>()).get();
+    request->node = target.node;
+    request->earlier_attempt_count = earlier_attempt_count;
+    request->reads.reserve(std::min({batch.read_count, 2 * typical_read_count_, kMaxBatchReadCount}));
+  }
+  auto& versions = *request->message.mutable_versions();
+  if (versions.empty() || versions.rbegin()->segment() != read.page_id.segment ||
+      versions.rbegin()->copy_id() != target.copy_id) {
+    pb::SegmentVersion& version = *versions.Add();
+    version.set_segment(read.page_id.segment);
+    version.set_copy_id(target.copy_id);
+    version.set_snapshot_lsn(batch.snapshot.GetValue());
+    version.set_required_scl(required_scl.GetValue());
+  }
+  AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.GetSentQuery()},
+             *request->message.mutable_reads());
+  request->reads.push_back(std::move(read));
 }
 
 size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
-  Lsn snapshot;
-  for (const Read& read : reads) snapshot = std::max(snapshot, read.min_snapshot);
-  if (IsBugInjected("early_batch_position") && !reads.empty()) snapshot = reads.front().min_snapshot;
-  for (Read& read : reads) read.tail = state_.tail_index.FindPageTail(read.page_id, snapshot);
+  Batch batch{.read_count = reads.size()};
+  for (const Read& read : reads) batch.snapshot = std::max(batch.snapshot, read.min_snapshot);
+  if (IsBugInjected("early_batch_position") && !reads.empty()) batch.snapshot = reads.front().min_snapshot;
+  for (Read& read : reads) read.tail = state_.tail_index.FindPageTail(read.page_id, batch.snapshot);
   // Each has the segment and the index of a read.
   std::vector<std::pair<SegmentId, uint32_t>> order;
   order.reserve(reads.size());
@@ -188,33 +240,36 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   std::ranges::sort(order);
 
   const TimePoint now = GetTime();
-  std::vector<RequestPointer> requests;
-  // By node and attempt count, as each attempt has its own timeout and path.
-  absl::flat_hash_map<std::pair<const Node*, int>, Request*> open_requests;
-  ReadDeliveries failures;
+  std::vector<ReadDelivery> failures;
   if (uses_relays) {
+    const size_t node_count = state_.topology.GetNodeCount();
     const std::unique_lock lock = LockWithSpinning(mutex_);
-    selector_.ListAvoidedNodes(now, is_node_avoided_);
+    selector_.ClassifyNodes(node_count, now, node_states_);
   }
   size_t first_attempt_count = 0;
   for (auto next = order.begin(); next != order.end();) {
     const SegmentId segment = next->first;
-    // Read after `snapshot` was committed and the tails were found, so it covers every other record up to there (I7).
+    // Read after the snapshot was committed and the tails were found, so it covers every other record up to there (I7).
     const Lsn required_scl = state_.segment_positions.GetPosition(segment);
+    const SegmentTargets* const targets = uses_relays ? FindSegmentTargets(segment, required_scl, now) : nullptr;
     std::optional<std::pair<RoutePointer, MemberSet>> first_choices;
     for (; next != order.end() && next->first == segment; ++next) {
       Read& read = reads[next->second];
       int attempt_count = std::popcount(read.asked_members);
-      ReadTarget target = uses_relays && attempt_count == 0 ? ChooseLocalTarget(read, required_scl, now) : ReadTarget();
+      const ReadTarget* const known_target =
+          targets == nullptr || attempt_count >= kMaxAttemptCount - 1
+              ? nullptr
+              : targets->ChooseTarget(read.page_id.index, read.asked_members, node_states_);
+      ReadTarget target = known_target == nullptr ? ReadTarget() : *known_target;
       if (target.node == nullptr && attempt_count < kMaxAttemptCount) {
-        if (!first_choices || attempt_count > 0) first_choices = SelectMembers(read, required_scl, uses_relays, now);
+        if (!first_choices || attempt_count > 0) first_choices = SelectMembers(read, required_scl, now);
         const auto& [route, members] = *first_choices;
         if (members != 0) target = GetReadTarget(*route, CopySelector::ChooseMember(read.page_id.index, members));
         if (attempt_count > 0) first_choices.reset();
       }
       if (target.node == nullptr) {
         RecordProbe("volume.batched_read_failed");
-        failures.AddDelivery({read.ticket});
+        failures.push_back({read.ticket});
         continue;
       }
       read.asked_members |= GetMemberBit(target.member);
@@ -224,35 +279,23 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       if (uses_relays && attempt_count == 1 && previous_node->relay_group_index != target.node->relay_group_index) {
         attempt_count = 0;
       }
-
-      Request*& request = open_requests[{target.node, attempt_count}];
-      if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
-        request = requests.emplace_back(std::make_shared_for_overwrite<Request>()).get();
-        request->node = target.node;
-        request->earlier_attempt_count = attempt_count;
-        request->reads.reserve(std::min({reads.size(), 2 * typical_read_count_, kMaxBatchReadCount}));
+      if (targets != nullptr && next->second % kReadsPerProbe == 0) {
+        if (const ReadTarget* const probe_target = targets->TakeProbeTarget(read.asked_members, node_states_)) {
+          RecordProbe("volume.node_probed");
+          AddRead(batch, read, *probe_target, required_scl, kProbeAttempt);
+        }
       }
-      auto& versions = *request->message.mutable_versions();
-      if (versions.empty() || versions.rbegin()->segment() != segment ||
-          versions.rbegin()->copy_id() != target.copy_id) {
-        pb::SegmentVersion& version = *versions.Add();
-        version.set_segment(segment);
-        version.set_copy_id(target.copy_id);
-        version.set_snapshot_lsn(snapshot.GetValue());
-        version.set_required_scl(required_scl.GetValue());
-      }
-      AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.GetSentQuery()},
-                 *request->message.mutable_reads());
-      request->reads.push_back(std::move(read));
+      AddRead(batch, std::move(read), target, required_scl, attempt_count);
     }
   }
   counters_.read_count += first_attempt_count;
-  if (!requests.empty()) typical_read_count_ = reads.size() / requests.size();
-  for (const RequestPointer& request : requests) {
-    SendRequest(request, snapshot, uses_relays && request->earlier_attempt_count == 0);
+  if (!batch.requests.empty()) typical_read_count_ = std::max<size_t>(reads.size() / batch.requests.size(), 1);
+  for (const RequestPointer& request : batch.requests) {
+    SendRequest(request, batch.snapshot, uses_relays && request->earlier_attempt_count <= 0);
   }
   relays_.SendCalls();
-  return requests.size();
+  DeliverReads(failures);
+  return batch.requests.size();
 }
 
 void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed) {
@@ -260,8 +303,8 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool 
   request->snapshot = snapshot;
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
-  selector_.StartRequest(*request->node, request->reads.size(), request->start_time);
-  const Duration hedge_delay = selector_.GetHedgeDelay(*request->node, request->earlier_attempt_count);
+  selector_.StartRequest(*request->node, request->IsProbe() ? 0 : request->reads.size(), request->start_time);
+  const Duration hedge_delay = selector_.GetHedgeDelay(std::max(request->earlier_attempt_count, 0));
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
   sent_requests_.emplace(request->start_time + (is_last_attempt ? kLastAttemptTimeout : hedge_delay), request);
@@ -278,12 +321,13 @@ void BatchReader::HandleReply(Request& request, const absl::StatusOr<std::string
   const TimePoint now = GetTime();
   std::bitset<kMaxBatchReadCount> answered;
   const absl::Status status = body.ok() ? DeliverResults(request, *body, answered) : body.status();
-  counters_.RecordBatchLatency(now - request.start_time);
+  if (!request.IsProbe()) counters_.batch_latencies.RecordLatency(now - request.start_time);
   {
     const std::unique_lock lock = LockWithSpinning(mutex_);
-    selector_.FinishRequest(*request.node, request.is_overdue, status, now - request.start_time, now);
+    selector_.FinishRequest(*request.node, request.is_overdue, status, now - request.start_time, now,
+                            request.IsProbe());
     request.is_finished = true;
-    if (request.is_overdue || answered.count() == request.reads.size()) return;
+    if (request.is_hedged || request.IsProbe() || answered.count() == request.reads.size()) return;
   }
   std::vector<Read> unanswered_reads;
   for (size_t index = 0; index < request.reads.size(); ++index) {
@@ -300,7 +344,9 @@ absl::Status BatchReader::DeliverResults(const Request& request, std::string_vie
   const auto reply = std::make_shared<pb::ReadBatchReply>();
   HEXAD_RETURN_IF_ERROR(ParseMessage(body, *reply));
   if (reply->results().empty()) return absl::UnavailableError("the node refused every read");
-  ReadDeliveries deliveries(reply);
+  absl::InlinedVector<ReadDelivery, 16> deliveries;
+  deliveries.reserve(request.reads.size());
+  const absl::Cleanup deliver_reads = [&] { DeliverReads(deliveries); };
   for (std::string_view input = reply->results(); !input.empty();) {
     const std::optional<ReadResult> result = ConsumeReadResult(input);
     if (!result || result->read_index >= request.reads.size() || result->GetLsn() > request.snapshot ||
@@ -309,7 +355,7 @@ absl::Status BatchReader::DeliverResults(const Request& request, std::string_vie
     }
     answered.set(result->read_index);
     const Read& read = request.reads[result->read_index];
-    deliveries.AddDelivery({read.ticket, result, read.tail});
+    deliveries.push_back({read.ticket, result, read.tail, reply});
   }
   return absl::OkStatus();
 }

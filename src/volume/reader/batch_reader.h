@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "volume/reader/copy_selector.h"
-#include "volume/reader/local_copies.h"
 #include "volume/reader/pending_reads.h"
 #include "volume/reader/read_counters.h"
 #include "volume/reader/read_relays.h"
+#include "volume/reader/read_targets.h"
 #include "volume/volume.h"
 #include "volume/volume_state.h"
 
@@ -21,8 +21,8 @@ namespace hexad::volume {
 
 // Serves Volume::StartRead with one request to each node for all the reads of an interval, and with no fiber or timer
 // for a read. The reads that a request leaves unanswered, or has not answered in time, join the next batch and go to
-// other copies. Under load, a large cluster's first two attempts go through relays, and if they can to the own site.
-// Only a read's first result counts. Thread-safe. See journal/decisions/cell_reads.md.
+// other copies. Under load, a large cluster's first two attempts go through relays, and to the own site unless its
+// nodes are slow. Only a read's first result counts. Thread-safe. See journal/decisions/cell_reads.md.
 class BatchReader {
  public:
   // Returns the members that are known to have reached an LSN, or all members.
@@ -59,6 +59,7 @@ class BatchReader {
     MemberSet complete_members = 0;
   };
   struct Request;
+  struct Batch;
   using RequestPointer = std::shared_ptr<Request>;
   // The state of one loop that starts reads.
   struct Caller {
@@ -76,15 +77,16 @@ class BatchReader {
 
   // Only from Run. Returns the number of requests.
   size_t SendBatch(std::vector<Read>& reads, bool uses_relays);
-  // The segment's full voters that `read` has not asked, and those of all members that are known to be complete.
-  Candidates FindCandidates(const Read& read, Lsn required_scl) const;
-  // For a first attempt. The result has no node if the own site has no usable copy.
-  ReadTarget ChooseLocalTarget(const Read& read, Lsn required_scl, TimePoint now);
+  // The segment's full voters besides `asked_members`, and those of all members that are known to be complete.
+  Candidates FindCandidates(SegmentId segment, MemberSet asked_members, Lsn required_scl) const;
+  // Null if the segment is unknown.
+  const SegmentTargets* FindSegmentTargets(SegmentId segment, Lsn required_scl, TimePoint now);
   // The quickest candidates, if there are any.
-  std::pair<RoutePointer, MemberSet> SelectMembers(const Read& read, Lsn required_scl, bool prefers_own_site,
-                                                   TimePoint now);
+  std::pair<RoutePointer, MemberSet> SelectMembers(const Read& read, Lsn required_scl, TimePoint now);
+  // Adds `read` to the batch's request to `target`. `earlier_attempt_count` is as in Request.
+  void AddRead(Batch& batch, Read read, const ReadTarget& target, Lsn required_scl, int earlier_attempt_count);
   void SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed);
-  // Adds the reads of the requests that have become overdue. Returns when the next one does.
+  // Adds the reads of the overdue requests that may be hedged. Returns when to call it again.
   TimePoint CollectOverdueReads(std::vector<Read>& reads);
 
   void HandleReply(Request& request, const absl::StatusOr<std::string_view>& body);
@@ -108,12 +110,13 @@ class BatchReader {
   CopySelector selector_;
   // By the time at which each becomes overdue. Only for Run.
   std::multimap<TimePoint, std::weak_ptr<Request>> sent_requests_;
-  // Only for Run.
+  // Overdue requests that wait for CopySelector::MayHedge, in that order. Only for Run, like the members below.
+  std::deque<std::weak_ptr<Request>> unhedged_requests_;
   ReadRelays relays_;
   // By segment.
-  std::vector<LocalCopies> local_copies_;
-  // As of the current batch. See CopySelector::ListAvoidedNodes.
-  std::vector<bool> is_node_avoided_;
+  std::vector<SegmentTargets> segment_targets_;
+  // As of the current batch. See CopySelector::ClassifyNodes.
+  std::vector<NodeState> node_states_;
   size_t typical_read_count_ = 1;
 };
 

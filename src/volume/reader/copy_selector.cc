@@ -9,13 +9,26 @@ namespace {
 
 constexpr Duration kMinHedgeDelay = 500us;
 constexpr Duration kMaxHedgeDelay = 200ms;
-constexpr double kHedgeBudgetPerRead = 0.03;
+// A request is overdue once it is slower than both this share of the recent ones and this multiple of their median. A
+// transaction waits for the slowest of a dozen reads or more.
+constexpr double kHedgeQuantile = 0.9;
+constexpr int kMinHedgeDelayFactor = 2;
+constexpr size_t kLatencyWindowSize = 1024;
+constexpr size_t kLatenciesPerUpdate = 16;
+constexpr double kHedgeBudgetPerRead = 0.05;
 // Bounds both the budget and the debt.
 constexpr double kMaxHedgeBudget = 512;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
-// Of a node's latency to the mean.
+// A node is slow if its expected delay exceeds this multiple of the median node's by the margin.
 constexpr int kSlowNodeFactor = 2;
+constexpr Duration kSlowNodeMargin = 1ms;
+// The time over which that delay is averaged, and the largest weight of one sample.
+constexpr Duration kDelayAveragingPeriod = 500ms;
+constexpr double kMaxDelaySampleWeight = 0.25;
+// A node that gets no reads is probed this often, if it is avoided and if it is not.
+constexpr Duration kAvoidedNodeProbePeriod = 100ms;
+constexpr Duration kProbePeriod = 1s;
 // Until a node has been measured.
 constexpr Duration kLocalLatency = 200us;
 constexpr Duration kRemoteLatency = 1ms;
@@ -29,7 +42,22 @@ uint32_t HashPageAndMember(PageIndex page, size_t member) {
   return hash >> 32;
 }
 
+// Reorders `values`, which is not empty.
+Duration FindQuantile(std::vector<Duration>& values, double quantile) {
+  const auto position = values.begin() + static_cast<ptrdiff_t>(quantile * static_cast<double>(values.size()));
+  std::ranges::nth_element(values, position);
+  return *position;
+}
+
 }  // namespace
+
+void CopySelector::NodeLoad::AddDelaySample(Duration delay, TimePoint now) {
+  const double weight = expected_delay == Duration::zero()
+                            ? 1
+                            : std::min((now - sample_time) / (1.0 * kDelayAveragingPeriod), kMaxDelaySampleWeight);
+  expected_delay += std::chrono::duration_cast<Duration>(weight * (std::min(delay, kMaxHedgeDelay) - expected_delay));
+  sample_time = now;
+}
 
 CopySelector::NodeLoad& CopySelector::GetLoad(const Node& node) {
   if (node.index >= loads_.size()) loads_.resize(node.index + 1);
@@ -59,22 +87,22 @@ MemberSet CopySelector::SelectQuickMembers(const Route& route, MemberSet candida
   return candidates;
 }
 
-MemberSet CopySelector::SelectOwnSite(const Route& route, MemberSet members) const {
-  MemberSet local_members = 0;
-  for (size_t member = 0; member < route.nodes.size(); ++member) {
-    if (route.nodes[member]->site == own_site_) local_members |= GetMemberBit(member);
+void CopySelector::ClassifyNodes(size_t node_count, TimePoint now, std::vector<NodeState>& states) {
+  if (loads_.size() < node_count) loads_.resize(node_count);
+  sorted_values_.clear();
+  for (NodeLoad& load : loads_) {
+    if (load.overdue_count > 0) load.AddDelaySample(std::max(load.expected_delay, now - load.progress_time), now);
+    if (load.expected_delay > Duration::zero()) sorted_values_.push_back(load.expected_delay);
   }
-  return members & local_members;
-}
-
-void CopySelector::ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided) const {
-  const Duration max_latency = kSlowNodeFactor * std::max(mean_latency_, kLocalLatency);
-  is_avoided.clear();
+  const Duration max_delay =
+      sorted_values_.empty() ? Duration::max() : kSlowNodeFactor * FindQuantile(sorted_values_, 0.5) + kSlowNodeMargin;
+  states.clear();
   for (const NodeLoad& load : loads_) {
-    // Only a request updates the estimate, so a slow node still gets one at a time.
-    const bool is_slow =
-        load.outstanding_count > 0 && std::max(load.smoothed_latency, now - load.progress_time) > max_latency;
-    is_avoided.push_back(load.overdue_count > 0 || now < load.avoid_until || is_slow);
+    const bool is_slow = load.expected_delay > max_delay;
+    const bool is_failing = now < load.avoid_until;
+    states.push_back({.is_avoided = is_slow || is_failing || load.overdue_count > 0,
+                      .needs_probe = load.outstanding_count == 0 && !is_failing &&
+                                     now >= load.progress_time + (is_slow ? kAvoidedNodeProbePeriod : kProbePeriod)});
   }
 }
 
@@ -94,22 +122,22 @@ void CopySelector::StartRequest(const Node& node, size_t read_count, TimePoint n
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
 }
 
-void CopySelector::MarkOverdue(const Node& node, size_t read_count) {
-  ++GetLoad(node).overdue_count;
+void CopySelector::MarkOverdue(const Node& node) { ++GetLoad(node).overdue_count; }
+
+Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
+  return hedge_delay_ * (1 << 2 * std::min(earlier_request_count, 2));
+}
+
+bool CopySelector::MayHedge(const Node& node, TimePoint start_time) {
+  return HasHedgeBudget() || timely_start_time_ > start_time || GetLoad(node).consecutive_failure_count > 0;
+}
+
+void CopySelector::RecordHedge(size_t read_count) {
   hedge_budget_ = std::max(hedge_budget_ - static_cast<double>(read_count), -kMaxHedgeBudget);
 }
 
-Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
-  return hedge_delay_ * (1 << 2 * (hedge_budget_ < 0 ? 2 : std::min(earlier_request_count, 2)));
-}
-
-Duration CopySelector::GetHedgeDelay(const Node& node, int earlier_request_count) {
-  const bool is_probe = earlier_request_count == 0 && GetLoad(node).consecutive_failure_count > 0;
-  return is_probe ? hedge_delay_ : GetHedgeDelay(earlier_request_count);
-}
-
 void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,
-                                 TimePoint now) {
+                                 TimePoint now, bool is_probe) {
   NodeLoad& load = GetLoad(node);
   --load.outstanding_count;
   load.progress_time = now;
@@ -125,11 +153,22 @@ void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::
   load.consecutive_failure_count = 0;
   // One stall must not exclude a node permanently, since only requests update its estimate.
   load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
-  mean_latency_ += (std::min(latency, kMaxHedgeDelay) - mean_latency_) / 64;
-  // A step up that is 49 times the step down settles where 2% of the latencies are above the estimate.
-  const Duration step = hedge_delay_ / 1024;
+  load.AddDelaySample(latency, now);
+  if (is_probe) return;
+  if (latency <= hedge_delay_) timely_start_time_ = std::max(timely_start_time_, now - latency);
+  RecordLatency(latency);
+}
+
+void CopySelector::RecordLatency(Duration latency) {
+  if (latencies_.size() < kLatencyWindowSize) latencies_.emplace_back();
+  latencies_[latency_count_++ % kLatencyWindowSize] = latency;
+  // An update takes time in proportion to the window.
+  if (latency_count_ % std::max(kLatenciesPerUpdate, std::bit_floor(latencies_.size()) / 8) != 0) return;
+  sorted_values_ = latencies_;
+  median_latency_ = FindQuantile(sorted_values_, 0.5);
   hedge_delay_ =
-      std::clamp(hedge_delay_ + (latency > hedge_delay_ ? 49 * step : -step), kMinHedgeDelay, kMaxHedgeDelay);
+      std::clamp(std::max(kMinHedgeDelayFactor * median_latency_, FindQuantile(sorted_values_, kHedgeQuantile)),
+                 kMinHedgeDelay, kMaxHedgeDelay);
 }
 
 }  // namespace hexad::volume

@@ -8,41 +8,62 @@
 
 namespace hexad::volume {
 
+// How the next batch treats a node.
+struct NodeState {
+  // It is overdue, has failed recently, or is far slower than most nodes.
+  bool is_avoided = false;
+  // Its latency should be measured, with a duplicate of a read that another node gets too.
+  bool needs_probe = false;
+};
+
 // Chooses the copy for a read: one of the quickest that are likely to have the page, and if possible the same one each
-// time, so that the nodes do not all cache the same pages. A request is overdue when it is slower than 98% of recent
+// time, so that the nodes do not all cache the same pages. A request is overdue when it is far slower than most recent
 // ones. Latencies come in bursts that this estimate cannot follow, so while hedges exceed their budget, a request has
-// much longer. It belongs to no loop: its owner's mutex guards it.
+// much longer. It belongs to no loop: its owner's mutex guards it. See journal/decisions/slow_copies.md.
 class CopySelector {
  public:
   explicit CopySelector(std::string own_site) : own_site_(std::move(own_site)) {}
 
   // Returns at least one of `candidates`, which is not empty. `preferred` are the members known to be complete.
   MemberSet SelectQuickMembers(const Route& route, MemberSet candidates, MemberSet preferred, TimePoint now);
-  // Returns those of `members` that are in this server's site. Needs no mutex.
-  [[nodiscard]] MemberSet SelectOwnSite(const Route& route, MemberSet members) const;
-  // By Node::index: whether the node is overdue, has failed recently, or is far slower than the others.
-  void ListAvoidedNodes(TimePoint now, std::vector<bool>& is_avoided) const;
+  // Sets `states`, by Node::index. Call it for each batch, since it also measures the nodes that do not answer.
+  void ClassifyNodes(size_t node_count, TimePoint now, std::vector<NodeState>& states);
   // Returns the page's usual copy among `members`, which is not empty.
   static size_t ChooseMember(PageIndex page, MemberSet members);
 
-  // Each request is started, may become overdue once, and is finished.
+  // Each request is started, may become overdue once, and is finished. A probe has a `read_count` of 0.
   void StartRequest(const Node& node, size_t read_count, TimePoint now);
-  void MarkOverdue(const Node& node, size_t read_count);
-  void FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency, TimePoint now);
+  void MarkOverdue(const Node& node);
+  void FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency, TimePoint now,
+                     bool is_probe = false);
 
   // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
   // multiply the requests.
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
-  // The same for a request to `node`. If its last one has failed, a delay is no sign of a general slowdown.
-  [[nodiscard]] Duration GetHedgeDelay(const Node& node, int earlier_request_count);
-  [[nodiscard]] Duration GetMeanLatency() const { return mean_latency_; }
+  // How long a request waits for its hedge while MayHedge is false.
+  [[nodiscard]] Duration GetMaxHedgeDelay() const { return GetHedgeDelay(2); }
+  [[nodiscard]] bool HasHedgeBudget() const { return hedge_budget_ >= 0; }
+  // True within the budget, and if the delay of the overdue request from `start_time` is no sign of a
+  // general slowdown: its node has failed before, or a later request was answered in time.
+  [[nodiscard]] bool MayHedge(const Node& node, TimePoint start_time);
+  void RecordHedge(size_t read_count);
+
+  // Zero until a few requests have been answered.
+  [[nodiscard]] Duration GetMedianLatency() const { return median_latency_; }
   [[nodiscard]] size_t GetOutstandingCount() const { return outstanding_count_; }
 
  private:
   struct NodeLoad {
+    void AddDelaySample(Duration delay, TimePoint now);
+
+    // Averaged over requests.
     Duration smoothed_latency{};
+    // Averaged over time. A node that is often paused gets few requests meanwhile, so they understate its delay. Zero
+    // until it has been measured.
+    Duration expected_delay{};
+    TimePoint sample_time;
     int outstanding_count = 0;
-    // Outstanding requests that have been hedged.
+    // Outstanding requests that have become overdue.
     int overdue_count = 0;
     int consecutive_failure_count = 0;
     TimePoint avoid_until;
@@ -51,13 +72,21 @@ class CopySelector {
   };
 
   NodeLoad& GetLoad(const Node& node);
+  void RecordLatency(Duration latency);
 
   const std::string own_site_;
   // Indexed by Node::index.
   std::deque<NodeLoad> loads_;
   size_t outstanding_count_ = 0;
-  Duration mean_latency_{};
+  // Of the latest requests, as a ring.
+  std::vector<Duration> latencies_;
+  size_t latency_count_ = 0;
+  // For finding quantiles.
+  std::vector<Duration> sorted_values_;
+  Duration median_latency_{};
   Duration hedge_delay_ = 5ms;
+  // Of the latest request that was answered within `hedge_delay_`.
+  TimePoint timely_start_time_ = TimePoint::min();
   // In reads, however they are batched: each read adds a fraction, and each hedged read takes one.
   double hedge_budget_ = 64;
 };

@@ -74,7 +74,8 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
     if (is_overdue) {
       for (MemberSet late = round->outstanding & ~round->overdue; late != 0; late &= late - 1) {
         RecordProbe("volume.hedged_read");
-        selector_.MarkOverdue(*route.nodes[std::countr_zero(late)], 1);
+        selector_.MarkOverdue(*route.nodes[std::countr_zero(late)]);
+        selector_.RecordHedge(1);
       }
       round->overdue |= round->outstanding;
     }
@@ -92,7 +93,8 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
         member = CopySelector::ChooseMember(request.page_index(),
                                             selector_.SelectQuickMembers(route, candidates, preferred, now));
         candidates &= ~GetMemberBit(*member);
-        hedge_time = now + selector_.GetHedgeDelay(std::popcount(round->outstanding));
+        hedge_time = now + (selector_.HasHedgeBudget() ? selector_.GetHedgeDelay(std::popcount(round->outstanding))
+                                                       : selector_.GetMaxHedgeDelay());
         round->outstanding |= GetMemberBit(*member);
         selector_.StartRequest(*route.nodes[*member], 1, now);
       }

@@ -1,6 +1,7 @@
 #include "volume/reader/pending_reads.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "protocol/compact_cell.h"
 #include "runtime/probe.h"
@@ -31,23 +32,18 @@ StoredQuery::StoredQuery(const std::optional<CellQuery>& query) : is_cell_read_(
   may_insert_ = query->may_insert;
 }
 
-ReadDeliveries::~ReadDeliveries() {
-  for (std::vector<Delivery>& deliveries : deliveries_by_owner_) {
-    PendingReads& owner = *deliveries.front().ticket.owner;
-    owner.GetLoop().Post(
-        [&owner, deliveries = std::move(deliveries), reply = reply_] { owner.FinishReads(deliveries); });
+void DeliverReads(std::span<ReadDelivery> deliveries) {
+  for (auto first = deliveries.begin(); first != deliveries.end(); ++first) {
+    PendingReads* const owner = first->ticket.owner;
+    if (owner == nullptr) continue;
+    std::unique_lock lock(owner->lock_);
+    const bool was_empty = owner->queued_deliveries_.empty();
+    for (ReadDelivery& delivery : std::span(first, deliveries.end())) {
+      if (delivery.ticket.owner == owner) owner->queued_deliveries_.push_back(std::exchange(delivery, {}));
+    }
+    lock.unlock();
+    if (was_empty) EventLoop::GetCurrent()->Post([owner] { owner->loop_.Post([owner] { owner->FinishReads(); }); });
   }
-}
-
-void ReadDeliveries::AddDelivery(const Delivery& delivery) {
-  constexpr size_t kExpectedCount = 16;
-  auto* deliveries = std::ranges::find(deliveries_by_owner_, delivery.ticket.owner,
-                                       [](const auto& list) { return list.front().ticket.owner; });
-  if (deliveries == deliveries_by_owner_.end()) {
-    deliveries = &deliveries_by_owner_.emplace_back();
-    deliveries->reserve(kExpectedCount);
-  }
-  deliveries->push_back(delivery);
 }
 
 ReadTicket PendingReads::AddRead(const StoredQuery& query, Page& page, Volume::ReadCallback callback) {
@@ -64,16 +60,28 @@ ReadTicket PendingReads::AddRead(const StoredQuery& query, Page& page, Volume::R
   return {this, slot_index, slot.generation};
 }
 
-void PendingReads::FinishReads(std::span<const ReadDeliveries::Delivery> deliveries) {
-  // The processor cache misses of all the reads overlap here.
-  for (const auto& [ticket, result, tail] : deliveries) {
-    PrefetchLine(&slots_[ticket.slot_index]);
-    PrefetchLine(&slots_[ticket.slot_index].callback);
+void PendingReads::FinishReads() {
+  {
+    const std::scoped_lock lock(lock_);
+    deliveries_.swap(queued_deliveries_);
   }
-  for (const auto& [ticket, result, tail] : deliveries) {
-    if (result) result->PrefetchPage(*slots_[ticket.slot_index].page);
-  }
-  for (const auto& [ticket, result, tail] : deliveries) {
+  // The processor cache misses of the reads overlap, in stages.
+  constexpr size_t kStageDistance = 4;
+  const auto prefetch_slot = [this](size_t index) {
+    if (index >= deliveries_.size()) return;
+    PrefetchLine(&slots_[deliveries_[index].ticket.slot_index]);
+    PrefetchLine(&slots_[deliveries_[index].ticket.slot_index].callback);
+  };
+  const auto prefetch_page = [this](size_t index) {
+    if (index >= deliveries_.size() || !deliveries_[index].result) return;
+    deliveries_[index].result->PrefetchPage(*slots_[deliveries_[index].ticket.slot_index].page);
+  };
+  for (size_t index = 0; index < 2 * kStageDistance; ++index) prefetch_slot(index);
+  for (size_t index = 0; index < kStageDistance; ++index) prefetch_page(index);
+  for (size_t index = 0; index < deliveries_.size(); ++index) {
+    prefetch_slot(index + 2 * kStageDistance);
+    prefetch_page(index + kStageDistance);
+    const auto& [ticket, result, tail, reply] = deliveries_[index];
     Slot& slot = slots_[ticket.slot_index];
     if (slot.generation != ticket.generation) continue;
     ++slot.generation;
@@ -82,6 +90,7 @@ void PendingReads::FinishReads(std::span<const ReadDeliveries::Delivery> deliver
     // The callback may start a read, which reuses or moves the slot.
     std::exchange(slot.callback, nullptr)(is_valid);
   }
+  deliveries_.clear();
 }
 
 }  // namespace hexad::volume

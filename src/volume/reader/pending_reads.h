@@ -11,6 +11,7 @@
 #include "protocol/read_batch.h"
 #include "runtime/event_loop.h"
 #include "runtime/processor.h"
+#include "runtime/spin_lock.h"
 #include "volume/tail_index.h"
 #include "volume/volume.h"
 
@@ -42,28 +43,18 @@ class StoredQuery {
   bool may_insert_ = false;
 };
 
-// Collects the results of one reply, and passes each to the loop that started its read. For one fiber.
-class ReadDeliveries {
- public:
-  // `reply` keeps the memory of the results' views alive.
-  explicit ReadDeliveries(std::shared_ptr<const void> reply = nullptr) : reply_(std::move(reply)) {}
-  ReadDeliveries(const ReadDeliveries&) = delete;
-  ReadDeliveries& operator=(const ReadDeliveries&) = delete;
-  // Posts one task to each loop that has results.
-  ~ReadDeliveries();
-
-  struct Delivery {
-    ReadTicket ticket;
-    // Valid for the read's query. Nothing if the read has failed.
-    std::optional<ReadResult> result;
-    std::shared_ptr<const PageTail> tail;
-  };
-  void AddDelivery(const Delivery& delivery);
-
- private:
-  std::shared_ptr<const void> reply_;
-  absl::InlinedVector<std::vector<Delivery>, 16> deliveries_by_owner_;
+struct ReadDelivery {
+  ReadTicket ticket;
+  // Valid for the read's query. Nothing if the read has failed.
+  std::optional<ReadResult> result;
+  std::shared_ptr<const PageTail> tail;
+  // Keeps the memory of the result's views alive.
+  std::shared_ptr<const void> reply;
 };
+
+// Passes each result to the loop that started its read. A loop is woken once for all that the caller's loop delivers in
+// its current turn, such as the replies in one message of a relay.
+void DeliverReads(std::span<ReadDelivery> deliveries);
 
 // The reads that one loop has started. That loop builds their pages and runs their callbacks, so a page is written by
 // the core that is about to use it. Only a read's first delivery counts. Used on its loop only, and never destroyed.
@@ -75,9 +66,10 @@ class PendingReads {
   [[nodiscard]] EventLoop& GetLoop() const { return loop_; }
 
   ReadTicket AddRead(const StoredQuery& query, Page& page, Volume::ReadCallback callback);
-  void FinishReads(std::span<const ReadDeliveries::Delivery> deliveries);
 
  private:
+  friend void DeliverReads(std::span<ReadDelivery> deliveries);
+
   struct Slot {
     uint32_t generation = 0;
     StoredQuery query;
@@ -85,9 +77,16 @@ class PendingReads {
     Volume::ReadCallback callback;
   };
 
+  void FinishReads();
+
   EventLoop& loop_;
+  // Any loop adds to these. The one that finds them empty has FinishReads called.
+  alignas(kCacheLineBytes) SpinLock lock_;
+  std::vector<ReadDelivery> queued_deliveries_;
   alignas(kCacheLineBytes) std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
+  // Empty outside FinishReads.
+  std::vector<ReadDelivery> deliveries_;
 };
 
 }  // namespace hexad::volume
