@@ -36,11 +36,15 @@ size_t CountFrames(size_t cache_bytes) {
   return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
 }
 
-// Keys in flight that share a leaf need the whole page, so admitting more of them raises the measured share further.
-// From twice this share on, each key therefore counts as a frame.
-double EstimateWholePageShare(double measured_share) {
+// The share of a frame that a requested cell is expected to take. Keys in flight that share a leaf need the whole page,
+// so admitting more of them raises `upgrade_share` further. From twice kMaxStableShare on, each therefore takes a
+// frame.
+double EstimateFramesPerCell(double whole_page_share, double upgrade_share) {
   constexpr double kMaxStableShare = 0.06;
-  return std::clamp(measured_share / kMaxStableShare - 1, std::min(measured_share, 1.), 1.);
+  // A whole page also stays while its commit is not durable.
+  constexpr double kHoldingFactor = 1.5;
+  return std::min(1., std::max({1. / CompactFrames::kCountPerFrame, kHoldingFactor * whole_page_share,
+                                upgrade_share / kMaxStableShare - 1}));
 }
 
 [[noreturn]] void ThrowReadError(const absl::Status& status, PageId page_id, const CallContext& context) {
@@ -136,19 +140,11 @@ absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, const CallCo
   }
 }
 
-void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context,
-                              absl::FunctionRef<void()> prefetch_again) {
+void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context) {
   absl::Cleanup discard_cells = [&] {
     for (const PageId page_id : page_ids) frames_.GetCompactFrames().DiscardCell(page_id, context.loop);
   };
-  if (WaitForReads(page_ids, context)) {
-    const size_t upgrade_count = states_[context.loop].started_upgrade_count;
-    prefetch_again();
-    // An upgrade counts as a load in progress once its fiber has run.
-    if (states_[context.loop].started_upgrade_count != upgrade_count) Yield();
-    WaitForReads(page_ids, context);
-    ExpandCells(page_ids, context);
-  }
+  if (WaitForReads(page_ids, context)) ExpandCells(page_ids, context);
   std::move(discard_cells).Cancel();
 }
 
@@ -160,7 +156,7 @@ bool BufferPool::WaitForReads(std::span<const PageId> page_ids, const CallContex
       has_compact_frame = has_compact_frame || CompactFrames::IsCompact(*FindFrame(page_id));
       if (load.cell) return;
       ++waiter->pending_count;
-      load.waiters.push_back(waiter);
+      (load.needs_upgrade ? load.upgrade_waiters : load.waiters).push_back(waiter);
     });
   }
   if (--waiter->pending_count == 0) return has_compact_frame;
@@ -178,15 +174,26 @@ void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
   if (frame->is_partial) StartUpgrade(page_id, loop);
 }
 
+void BufferPool::StartRequestedUpgrade(PageId page_id, const LoadWaiters& waiters, LoopIndex loop) {
+  RecordProbe("engine.upgrade_follows_cell");
+  PrefetchPage(page_id, loop);
+  bool has_started = false;
+  UpdateLoad(page_id, [&](PageLoad& load) {
+    has_started = !load.cell;
+    if (has_started) load.waiters.insert(load.waiters.end(), waiters.begin(), waiters.end());
+  });
+  if (!has_started) NotifyWaiters(waiters);
+}
+
 void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access) {
   if (query) {
     if (!ShouldReadCell(page_id)) query = std::nullopt;
-    RecordCellRequest(loop, /*needs_page=*/!query);
+    RecordCellRequest(loop, query ? CellOutcome::kCell : CellOutcome::kWholePage);
   }
   if (query && TryStartCompactLoad(page_id, *query, loop)) return;
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
   Frame* const frame = frames_.TryAllocateFrame(loop);
-  if (frame != nullptr && BeginLoad(*frame, page_id, loop, access)) StartBatchedLoad(*frame, query, loop);
+  if (frame != nullptr && BeginLoad(*frame, page_id, loop, access, query)) StartBatchedLoad(*frame, query, loop);
 }
 
 void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop) {
@@ -204,10 +211,11 @@ void BufferPool::ReserveLoads(LoadCount count, const CallContext& context,
                               std::optional<LoadThrottle::Reservation>& result, LoadThrottle::Priority priority) {
   const TimePoint start_time = GetTime();
   // Only the writer has compact frames.
-  const double whole_page_share =
-      snapshots_.IsWriter() ? EstimateWholePageShare(states_[context.loop].whole_page_share) : 1;
-  count.cell_count += static_cast<size_t>(static_cast<double>(count.cell_count * (CompactFrames::kCountPerFrame - 1)) *
-                                          whole_page_share);
+  const LoopState& state = states_[context.loop];
+  const double frames_per_cell =
+      snapshots_.IsWriter() ? EstimateFramesPerCell(state.whole_page_share, state.upgrade_share) : 1;
+  count.cell_count =
+      static_cast<size_t>(static_cast<double>(count.cell_count * CompactFrames::kCountPerFrame) * frames_per_cell);
   result.emplace(throttle_, count, priority, context.deadline);
   states_[context.loop].admission_wait_us.Add((GetTime() - start_time) / 1us);
 }
@@ -353,8 +361,9 @@ Frame& BufferPool::AllocateFrame(const CallContext& context) {
 
 // The caller takes the read's position afterwards. So a replica's record for this page is either at or below the
 // position, or finds the load and is queued in it. On the writer no commit changes a loading page.
-bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access) {
-  auto load = std::make_unique<PageLoad>(loop, access);
+bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
+                           const std::optional<CellQuery>& query) {
+  auto load = std::make_unique<PageLoad>(loop, access, HashQueryKey(query));
   const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   if (FindFrame(page_id) != nullptr) {
     frames_.FreeFrame(frame);
@@ -397,6 +406,7 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
   }
   lock.unlock();
   NotifyWaiters(load->waiters, has_timed_out);
+  if (load->needs_upgrade) StartRequestedUpgrade(page_id, load->upgrade_waiters, load->loop);
   return !load->is_stale;
 }
 

@@ -13,7 +13,6 @@
 #include <string>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "engine/cache/cancelled_reads.h"
 #include "engine/cache/frame_pool.h"
 #include "engine/cache/load_throttle.h"
@@ -90,10 +89,8 @@ class BufferPool {
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
   // Suspends until the loads of these pages that are in progress have ended. Throws 58030 if one of them timed out.
-  // Compact frames are expanded last. Before that, `prefetch_again` may start the upgrades of those that turn out to
-  // have another key, and they are awaited too.
-  void WaitForLoads(
-      std::span<const PageId> page_ids, const CallContext& context, absl::FunctionRef<void()> prefetch_again = [] {});
+  // It also awaits the upgrades that earlier prefetches have asked for. Compact frames are expanded last.
+  void WaitForLoads(std::span<const PageId> page_ids, const CallContext& context);
   // LoadPage and PrefetchPage for one key of a leaf. They load the whole page if the cache should keep it.
   void LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context);
   void PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop);
@@ -128,15 +125,18 @@ class BufferPool {
   void CollectMetrics(MetricSink& sink);
 
  private:
+  // What a request for one cell has led to. An upgrade follows if another key of the leaf is in flight.
+  enum class CellOutcome { kCell, kWholePage, kUpgrade };
+
   struct LoopState {
     OperationWriter undo_operations;
     // Of the commit that is being applied.
     std::vector<Frame*> committed_partial_frames;
     // Receives the reads of all compact frames. Volume::StartRead writes a page only just before its callback.
     std::unique_ptr<Page> result_page;
-    // A moving average of RecordCellRequest's `needs_page`.
+    // Moving averages over the requests for one cell. The first includes the second.
     double whole_page_share = 0;
-    size_t started_upgrade_count = 0;
+    double upgrade_share = 0;
     LoopCounter load_count;
     LoopCounter cell_read_count;
     LoopCounter upgrade_count;
@@ -149,7 +149,8 @@ class BufferPool {
 
   Frame& AllocateFrame(const CallContext& context);
   // Returns false, having freed `frame`, if the page is already cached or loading.
-  bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access);
+  bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
+                 const std::optional<CellQuery>& query = std::nullopt);
   void StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access);
   void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
   // Returns false if the cell should be read into an ordinary frame.
@@ -157,10 +158,12 @@ class BufferPool {
   void FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop);
   // Returns true if one of the pages had a compact frame.
   bool WaitForReads(std::span<const PageId> page_ids, const CallContext& context);
-  // Returns the page's frame, after expanding a compact one whose cell will not do for `key`, or for the whole page.
-  Frame* FindFrameToUpgrade(PageId page_id, std::optional<std::string_view> key, LoopIndex loop);
-  // Records whether a request for one cell has taken an ordinary frame for its whole page.
-  void RecordCellRequest(LoopIndex loop, bool needs_page);
+  // Returns the page's frame, after expanding a compact one whose cell will not do for `query`, or for the whole page.
+  // If such a cell is still being read, it sets PageLoad::needs_upgrade instead.
+  Frame* FindFrameToUpgrade(PageId page_id, const std::optional<CellQuery>& query, LoopIndex loop);
+  // Follows the read of a cell with PageLoad::needs_upgrade.
+  void StartRequestedUpgrade(PageId page_id, const LoadWaiters& waiters, LoopIndex loop);
+  void RecordCellRequest(LoopIndex loop, CellOutcome outcome);
   // Moves the cells that compact frames have for these pages into ordinary frames.
   void ExpandCells(std::span<const PageId> page_ids, const CallContext& context);
   // The same for one page and the unused `frame`, which is freed if there is no such cell.
@@ -175,10 +178,12 @@ class BufferPool {
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);
   void StartUpgrade(PageId page_id, LoopIndex loop);
-  // Returns the page's frame, pinned, if it is partial and not already being upgraded.
-  Frame* BeginUpgrade(PageId page_id, LoopIndex loop);
-  // A prefetch tries a batched read first.
-  absl::Status UpgradeFrame(PageId page_id, const CallContext& context, bool is_prefetch = false);
+  // Returns the page's frame, pinned, if it is partial and not already being upgraded, and otherwise null. Returns
+  // nothing if the frame is latched exclusively. Never suspends.
+  std::optional<Frame*> TryBeginUpgrade(PageId page_id, LoopIndex loop);
+  absl::Status UpgradeFrame(PageId page_id, const CallContext& context);
+  // For a frame from TryBeginUpgrade. A prefetch tries a batched read first.
+  absl::Status CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
   // Calls `update` on the load of `page_id` under the page's lock, if that is in progress.
   template <typename Update>

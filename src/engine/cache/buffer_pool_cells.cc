@@ -37,9 +37,10 @@ SharedLatch BufferPool::LatchLeafShared(PageId page_id, std::string_view key, co
 
 void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context) {
   if (FindFrame(page_id) == nullptr) {
-    if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop, Access::kNormal)) {
-      StartBatchedLoad(frame, ShouldReadCell(page_id) ? std::optional(query) : std::nullopt, context.loop);
-    }
+    Frame& frame = AllocateFrame(context);
+    const std::optional<CellQuery> sent_query = ShouldReadCell(page_id) ? std::optional(query) : std::nullopt;
+    if (BeginLoad(frame, page_id, context.loop, Access::kNormal, sent_query))
+      StartBatchedLoad(frame, sent_query, context.loop);
   }
   Frame* frame = FindFrame(page_id);
   if (frame != nullptr && frame->is_loading) {
@@ -56,10 +57,10 @@ void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallCont
 }
 
 void BufferPool::PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop) {
-  Frame* const frame = FindFrameToUpgrade(page_id, query.key, loop);
+  Frame* const frame = FindFrameToUpgrade(page_id, query, loop);
   if (frame == nullptr) return StartPrefetch(page_id, query, loop, Access::kNormal);
   if (!LacksKey(*frame, page_id, query.key, loop) || frame->load != nullptr) return;
-  RecordCellRequest(loop, /*needs_page=*/true);
+  RecordCellRequest(loop, CellOutcome::kUpgrade);
   StartUpgrade(page_id, loop);
 }
 
@@ -110,35 +111,40 @@ void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
     return StartPrefetch(page_id, std::nullopt, loop, Access::kNormal);
   }
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
+  Frame* const frame = TryBeginUpgrade(page_id, loop).value_or(nullptr);
+  if (frame == nullptr) return;
   prefetch_count_.Add(loop, 1);
-  ++states_[loop].started_upgrade_count;
-  Spawn([this, page_id, loop] {
+  Spawn([this, frame, page_id, loop] {
     // Whoever needs the page repeats the read and reports its error.
-    UpgradeFrame(page_id, {.loop = loop}, /*is_prefetch=*/true).IgnoreError();
+    CompleteUpgrade(frame, page_id, {.loop = loop}, /*is_prefetch=*/true).IgnoreError();
     prefetch_count_.Add(loop, -1);
   });
 }
 
-Frame* BufferPool::BeginUpgrade(PageId page_id, LoopIndex loop) {
+std::optional<Frame*> BufferPool::TryBeginUpgrade(PageId page_id, LoopIndex loop) {
+  Frame* const frame = FindFrame(page_id);
+  if (frame == nullptr || !frame->is_partial) return nullptr;
+  const SharedLatch latch = TryLatchShared(*frame, page_id, loop);
+  if (!latch) return std::nullopt;
+  if (IsBugInjected("upgrade_without_pin")) return frame;
+  const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  if (!frame->is_partial || frame->load != nullptr) return nullptr;
+  frame->load = new PageLoad(loop, Access::kNormal);
+  ++frame->pin_count;
+  states_[loop].load_count.Add(1);
+  states_[loop].upgrade_count.Add(1);
+  return frame;
+}
+
+absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context) {
   for (FiberBackoff backoff;; backoff.Wait()) {
-    Frame* const frame = FindFrame(page_id);
-    if (frame == nullptr || !frame->is_partial) return nullptr;
-    const SharedLatch latch = TryLatchShared(*frame, page_id, loop);
-    if (!latch) continue;
-    if (IsBugInjected("upgrade_without_pin")) return frame;
-    const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
-    if (!frame->is_partial || frame->load != nullptr) return nullptr;
-    frame->load = new PageLoad(loop, Access::kNormal);
-    ++frame->pin_count;
-    states_[loop].load_count.Add(1);
-    states_[loop].upgrade_count.Add(1);
-    return frame;
+    const std::optional<Frame*> frame = TryBeginUpgrade(page_id, context.loop);
+    if (!frame) continue;
+    return *frame == nullptr ? absl::OkStatus() : CompleteUpgrade(*frame, page_id, context, /*is_prefetch=*/false);
   }
 }
 
-absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context, bool is_prefetch) {
-  Frame* frame = BeginUpgrade(page_id, context.loop);
-  if (frame == nullptr) return absl::OkStatus();
+absl::Status BufferPool::CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch) {
   RecordProbe("engine.frame_upgraded");
   absl::Status status;
   std::shared_ptr<Page> whole = is_prefetch ? TryReadInBatch(page_id, std::nullopt, context) : nullptr;

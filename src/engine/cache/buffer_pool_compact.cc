@@ -11,7 +11,7 @@ bool BufferPool::TryStartCompactLoad(PageId page_id, const CellQuery& query, Loo
   if (prefetch_count_.GetValue() < min_compact_prefetch_count_ || !snapshots_.IsWriter()) return false;
   Frame* const frame = frames_.GetCompactFrames().TryAllocateFrame(loop);
   if (frame == nullptr) return false;
-  if (!BeginLoad(*frame, page_id, loop, Access::kNormal)) return true;
+  if (!BeginLoad(*frame, page_id, loop, Access::kNormal, query)) return true;
   LoopState& state = states_[loop];
   state.cell_read_count.Add(1);
   if (state.result_page == nullptr) state.result_page = std::make_unique<Page>();
@@ -30,8 +30,12 @@ void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop
     load.cell.emplace(page);
     const bool is_awaited = load.HasWaiter();
     const LoadWaiters waiters = std::exchange(load.waiters, {});
+    const LoadWaiters upgrade_waiters = std::exchange(load.upgrade_waiters, {});
+    const bool needs_upgrade = load.needs_upgrade;
     lock.unlock();
-    if (is_awaited) return NotifyWaiters(waiters);
+    NotifyWaiters(waiters);
+    if (needs_upgrade) StartRequestedUpgrade(page_id, upgrade_waiters, loop);
+    if (is_awaited) return;
     // A lookahead continues from what the cache has.
     Frame* const frame = frames_.TryAllocateFrame(loop);
     return frame == nullptr ? frames_.GetCompactFrames().DiscardCell(page_id, loop) : ExpandCell(page_id, *frame, loop);
@@ -41,7 +45,7 @@ void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop
     FinishLoad(compact, /*is_valid=*/false);
     return;
   }
-  RecordCellRequest(loop, /*needs_page=*/true);
+  RecordCellRequest(loop, CellOutcome::kWholePage);
   *frame->page = page;
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   frame->is_loading = true;
@@ -52,18 +56,26 @@ void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop
   FinishLoad(*frame, /*is_valid=*/true);
 }
 
-void BufferPool::RecordCellRequest(LoopIndex loop, bool needs_page) {
-  constexpr double kSmoothing = 1. / 256;
-  double& share = states_[loop].whole_page_share;
-  share += kSmoothing * ((needs_page ? 1 : 0) - share);
+void BufferPool::RecordCellRequest(LoopIndex loop, CellOutcome outcome) {
+  constexpr double kSmoothing = 1. / 1024;
+  LoopState& state = states_[loop];
+  state.whole_page_share += kSmoothing * ((outcome != CellOutcome::kCell ? 1 : 0) - state.whole_page_share);
+  state.upgrade_share += kSmoothing * ((outcome == CellOutcome::kUpgrade ? 1 : 0) - state.upgrade_share);
 }
 
-Frame* BufferPool::FindFrameToUpgrade(PageId page_id, std::optional<std::string_view> key, LoopIndex loop) {
+Frame* BufferPool::FindFrameToUpgrade(PageId page_id, const std::optional<CellQuery>& query, LoopIndex loop) {
   Frame* const found = FindFrame(page_id);
-  if (found == nullptr || !CompactFrames::IsCompact(*found)) return found;
+  if (found == nullptr || !found->is_loading || !snapshots_.IsWriter()) return found;
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
-  const PageLoad* const load = found->GetPageId() == page_id ? found->load.load() : nullptr;
-  const bool needs_upgrade = load != nullptr && load->cell && load->cell->GetKey() != key;
+  PageLoad* const load = found->GetPageId() == page_id ? found->load.load() : nullptr;
+  if (load == nullptr) return found;
+  if (!load->cell) {
+    const bool has_other_key = load->key_hash && load->key_hash != HashQueryKey(query);
+    if (has_other_key && !std::exchange(load->needs_upgrade, true) && query)
+      RecordCellRequest(loop, CellOutcome::kUpgrade);
+    return found;
+  }
+  const bool needs_upgrade = !query || load->cell->GetKey() != query->key;
   lock.unlock();
   Frame* const frame = needs_upgrade ? frames_.TryAllocateFrame(loop) : nullptr;
   if (frame == nullptr) return found;

@@ -9,8 +9,9 @@
 namespace hexad::engine {
 namespace {
 
-// Loads from a stalled segment must not hold up those from the others for long. This counts from the last admission, as
-// a long queue that is moving would otherwise be admitted at once, and thrash.
+// Loads from a stalled segment must not hold up those from the others for long. After this long without the start or
+// the end of a reservation, the existing ones stop counting. Admitting every waiter instead would make the cache
+// thrash, and so keep the frames reserved and the timeout expired.
 constexpr Duration kProgressTimeout = 500ms;
 constexpr size_t kUnitsPerFrame = CompactFrames::kCountPerFrame;
 
@@ -40,7 +41,15 @@ size_t LoadThrottle::GetSpareFrameCount() {
 
 void LoadThrottle::Admit(Reservation& reservation) {
   reserved_count_ += reservation.unit_count_;
-  reservation.is_admitted_ = true;
+  reservation.generation_ = generation_;
+}
+
+void LoadThrottle::AdmitWaiters(size_t undurable_count, TimePoint now) {
+  progress_time_ = now;
+  for (; !waiters_.empty() && HasCapacity(undurable_count); waiters_.pop_front()) {
+    Admit(*waiters_.front());
+    waiters_.front()->admitted_.NotifyOne();
+  }
 }
 
 LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, Priority priority, TimePoint deadline)
@@ -50,7 +59,7 @@ LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, 
   std::unique_lock lock = LockWithSpinning(throttle.mutex_);
   std::list<Reservation*>& waiters = throttle.waiters_;
   if (waiters.empty() && throttle.HasCapacity(undurable_count)) {
-    throttle.last_admission_time_ = now;
+    throttle.progress_time_ = now;
     throttle.Admit(*this);
     return;
   }
@@ -59,27 +68,28 @@ LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, 
                                         ? std::ranges::find(waiters, Priority::kNormal, &Reservation::priority_)
                                         : waiters.end(),
                                     this);
-  while (!is_admitted_) {
-    const TimePoint timeout_time = std::min(deadline, throttle.last_admission_time_ + kProgressTimeout);
-    if (GetTime() < timeout_time) {
-      admitted_.Wait(lock, timeout_time);
-    } else {
+  while (!generation_) {
+    const TimePoint timeout_time = throttle.progress_time_ + kProgressTimeout;
+    if (const TimePoint wake_time = GetTime(); wake_time >= deadline) {
       waiters.erase(entry);
       throttle.Admit(*this);
+    } else if (wake_time >= timeout_time) {
+      RecordProbe("engine.stalled_loads_discounted");
+      ++throttle.generation_;
+      throttle.reserved_count_ = 0;
+      throttle.AdmitWaiters(/*undurable_count=*/0, wake_time);
+    } else {
+      admitted_.Wait(lock, std::min(deadline, timeout_time));
     }
   }
 }
 
 LoadThrottle::Reservation::~Reservation() {
   const size_t undurable_count = throttle_.frames_.CountUndurablePartialFrames();
+  const TimePoint now = GetTime();
   const std::unique_lock lock = LockWithSpinning(throttle_.mutex_);
-  throttle_.reserved_count_ -= unit_count_;
-  for (auto& waiters = throttle_.waiters_; !waiters.empty() && throttle_.HasCapacity(undurable_count);) {
-    throttle_.last_admission_time_ = GetTime();
-    throttle_.Admit(*waiters.front());
-    waiters.front()->admitted_.NotifyOne();
-    waiters.pop_front();
-  }
+  if (generation_ == throttle_.generation_) throttle_.reserved_count_ -= unit_count_;
+  throttle_.AdmitWaiters(undurable_count, now);
 }
 
 }  // namespace hexad::engine

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <mutex>
+#include <optional>
 
 #include "engine/cache/frame_pool.h"
 #include "runtime/synchronization.h"
@@ -39,7 +40,8 @@ class LoadThrottle {
     LoadThrottle& throttle_;
     const size_t unit_count_;
     const Priority priority_;
-    bool is_admitted_ = false;
+    // Set on admission.
+    std::optional<uint64_t> generation_;
     ConditionVariable admitted_;
   };
 
@@ -54,14 +56,16 @@ class LoadThrottle {
   [[nodiscard]] size_t CountSpareUnits(size_t undurable_count) const;
   [[nodiscard]] bool HasCapacity(size_t undurable_count) const;
   void Admit(Reservation& reservation);
+  void AdmitWaiters(size_t undurable_count, TimePoint now);
 
   FramePool& frames_;
   // This and `reserved_count_` are in units.
   const size_t max_reserved_count_;
   std::mutex mutex_;
   size_t reserved_count_ = 0;
-  // When there was last capacity for a reservation.
-  TimePoint last_admission_time_;
+  // `reserved_count_` covers only the reservations that were admitted in this generation.
+  uint64_t generation_ = 0;
+  TimePoint progress_time_;
   std::list<Reservation*> waiters_;
 };
 

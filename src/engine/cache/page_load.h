@@ -11,6 +11,7 @@
 #include "absl/container/inlined_vector.h"
 #include "engine/cache/per_loop.h"
 #include "protocol/compact_cell.h"
+#include "protocol/read_batch.h"
 #include "protocol/redo_record.h"
 #include "runtime/synchronization.h"
 
@@ -39,19 +40,30 @@ inline void NotifyWaiters(const LoadWaiters& waiters, bool has_timed_out = false
   }
 }
 
+inline std::optional<size_t> HashQueryKey(const std::optional<CellQuery>& query) {
+  return query ? std::optional(std::hash<std::string_view>()(query->key)) : std::nullopt;
+}
+
 // A read that fills or upgrades a frame. The loop that began it ends it. Other loops reach it through Frame::load,
 // under PageTable::LockPage.
 struct PageLoad {
   // A waiter that was cancelled no longer shares its entry.
   [[nodiscard]] bool HasWaiter() const {
-    return std::ranges::any_of(waiters, [](const auto& waiter) { return waiter.use_count() > 1; });
+    const auto is_waiting = [](const auto& waiter) { return waiter.use_count() > 1; };
+    return std::ranges::any_of(waiters, is_waiting) || std::ranges::any_of(upgrade_waiters, is_waiting);
   }
 
   const LoopIndex loop;
   const Access access;
+  // Of the key, if the load reads one cell.
+  const std::optional<size_t> key_hash;
+  // On the writer, another key or the whole page has been requested, so an upgrade follows the cell's read at once.
+  bool needs_upgrade = false;
   // A replica has skipped records since the load began, or has received one for a partial page.
   bool is_stale = false;
   LoadWaiters waiters;
+  // Those that came after `needs_upgrade` was set. They wait for the upgrade too.
+  LoadWaiters upgrade_waiters;
   // A compact frame's contents. The load then has no waiters, and any loop may end it.
   std::optional<CompactCell> cell;
   // The records for the page that a replica has received since the load began, with their operations.

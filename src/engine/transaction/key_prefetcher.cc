@@ -90,7 +90,7 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
     PrefetchMissingPages(context.loop);
     PageList page_ids;
     ListMissingPages(page_ids);
-    pool_.WaitForLoads(page_ids, context, [&] { PrefetchMissingPages(context.loop); });
+    pool_.WaitForLoads(page_ids, context);
     ResumeDescents(context);
     if (!RunDescents(context.loop)) return;
   }

@@ -81,16 +81,12 @@ void SessionSpeculativeReader::LoadPages(absl::FunctionRef<void()> make_requests
       pool_.ReserveLoads(load_count, session_.context, reservation,
                          is_writing ? LoadThrottle::Priority::kCommit : LoadThrottle::Priority::kNormal);
     }
-    const bool has_upgrade = StartLoads();
+    StartLoads();
     if (has_descents) prefetcher.PrefetchMissingPages(GetLoop());
     if (page_ids.empty() && old_version_page_ids_.empty()) return;
 
     before_wait();
-    // An upgrade counts as a load in progress once its fiber has run.
-    if (has_upgrade) Yield();
-    pool_.WaitForLoads(page_ids, session_.context, [&] {
-      if (has_descents) prefetcher.PrefetchMissingPages(GetLoop());
-    });
+    pool_.WaitForLoads(page_ids, session_.context);
     // After a failure or an eviction, the statement loads its pages itself, and reports any error.
     has_requests &=
         WaitForOldVersions() && std::ranges::none_of(std::span(page_ids).first(requested_count), is_uncached);
@@ -139,20 +135,16 @@ bool SessionSpeculativeReader::LookUpRoots() {
   return has_found_root;
 }
 
-bool SessionSpeculativeReader::StartLoads() {
+void SessionSpeculativeReader::StartLoads() {
   std::ranges::sort(misses_, {}, &Miss::page_id);
-  bool has_upgrade = false;
   for (auto next = misses_.begin(); next != misses_.end();) {
     const PageId page_id = next->page_id;
     std::optional<CellQuery> query = next->query;
     for (; next != misses_.end() && next->page_id == page_id; ++next) {
       if (!query || !next->query || next->query->key != query->key) query.reset();
     }
-    const Frame* const frame = pool_.FindFrame(page_id);
-    has_upgrade |= frame != nullptr && frame->is_partial;
     query ? pool_.PrefetchLeaf(page_id, *query, GetLoop()) : pool_.PrefetchPage(page_id, GetLoop());
   }
-  return has_upgrade;
 }
 
 bool SessionSpeculativeReader::WaitForOldVersions() {

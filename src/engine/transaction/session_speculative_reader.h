@@ -81,8 +81,7 @@ class SessionSpeculativeReader final : public SpeculativeReader {
   void RunRequests(absl::FunctionRef<void()> make_requests);
   // Suspends. Returns true if it has found a root that a request lacked.
   bool LookUpRoots();
-  // Returns true if one of the loads upgrades a partial frame.
-  bool StartLoads();
+  void StartLoads();
   // Suspends. Returns false if one of the versions is unavailable.
   bool WaitForOldVersions();
 

@@ -51,6 +51,7 @@ TestServer& TestDatabase::RestartWriter() {
 
 void SimulatedEngineTest::RunTest(const std::function<void()>& body) {
   simulator.RunFiber([&](Environment& environment) {
+    if (database != nullptr) earlier_databases.push_back(std::move(database));
     database = std::make_unique<TestDatabase>(environment, options);
     storage = &database->GetStorage();
     writer = &database->StartServer();

@@ -60,7 +60,8 @@ class SimulatedEngineTest : public testing::Test {
   void RunTest(const std::function<void()>& body);
 
   EngineOptions options{.cache_bytes = size_t{4} << 20, .extent_page_count = 4};
-  // Declared first, so that it outlives the simulator's fibers.
+  // Declared first, so that they outlive the simulator's fibers. Those of an earlier RunTest still run.
+  std::vector<std::unique_ptr<TestDatabase>> earlier_databases;
   std::unique_ptr<TestDatabase> database;
   simulation::Simulator simulator;
   volume::MemoryStorage* storage = nullptr;

@@ -137,10 +137,12 @@ class Database {
  private:
   void LoadTables() {
     ASSERT_EQ(loader_->Query(kSchema), "CREATE TABLE");
+    // The fill of an index's leaves depends on its keys, so `opened` must not depend on the simulated time.
     for (int number = 0; number < kRowCount; ++number) {
-      loader_->copy_input += fmt::format("{0}\t{0}\t{0}\t{1}\t{2}\n", 10 * number, number % kOwnerCount, number);
+      loader_->copy_input +=
+          fmt::format("{0}\t{0}\t{0}\t{1}\t{2}\t1970-01-01\n", 10 * number, number % kOwnerCount, number);
     }
-    ASSERT_EQ(loader_->Query("COPY accounts (id, code, card, owner, balance) FROM STDIN"),
+    ASSERT_EQ(loader_->Query("COPY accounts (id, code, card, owner, balance, opened) FROM STDIN"),
               fmt::format("COPY {}", kRowCount));
     for (int id = 0; id < kFillerRowCount; ++id) {
       loader_->copy_input += fmt::format("{}\t{}\n", id, std::string(3000, 'x'));

@@ -433,6 +433,39 @@ TEST_F(CellReadTest, ReadsOfMoreCellsThanFramesTakeOneRound) {
   });
 }
 
+TEST_F(CellReadTest, UpgradeForSecondKeyOverlapsOtherReadsAndDelaysNoOtherTransaction) {
+  RunCellTest([&] {
+    // The first reads take ordinary frames, and the later ones compact frames.
+    constexpr uint64_t kLeafCount = 8;
+    constexpr Duration kReadDuration = 100ms;
+    std::map<PageId, int> read_counts;
+    storage->SetReadHook([&](PageId page_id) {
+      ++read_counts[page_id];
+      // The second transaction's own leaf is the last to be requested, and takes as long as a cell and its upgrade.
+      Sleep(read_counts.size() > kLeafCount && read_counts[page_id] == 1 ? 2 * kReadDuration : kReadDuration);
+      return absl::OkStatus();
+    });
+    const TimePoint start_time = GetTime();
+    RunConcurrently(2, 2, [&](size_t index) {
+      Sleep(index * 1ms);
+      std::vector<uint64_t> keys;
+      // Each pair of keys is in one leaf.
+      for (uint64_t leaf = 0; leaf < kLeafCount + index; ++leaf) keys.push_back(kPresentKey + leaf * 260 + 2 * index);
+      writer->Run([&](Transaction& transaction) {
+        for (const uint64_t key : keys) transaction.PrefetchForUpdate(tree, MakeKey(key));
+        for (const uint64_t key : keys) {
+          EXPECT_EQ(LockValue(transaction, tree, MakeKey(key)), kRow);
+          ApplyChange(transaction, {key, std::string(kRow.size(), 'n')});
+        }
+      });
+      EXPECT_EQ((GetTime() - start_time) / kReadDuration, index + 1);
+    });
+    EXPECT_GT(CountProbe("compact_cell_read"), 1);
+    EXPECT_EQ(CountProbe("upgrade_follows_cell"), kLeafCount);
+    EXPECT_EQ(CountReads(), 2 * kLeafCount + 1);
+  });
+}
+
 TEST_F(CellReadTest, TwoAnnouncedKeysOfOneLeafTakeOneRead) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {

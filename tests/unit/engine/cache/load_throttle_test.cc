@@ -85,6 +85,15 @@ TEST_F(LoadThrottleTest, StalledLoadDelaysOthersOnlyForTheProgressTimeout) {
   });
 }
 
+TEST_F(LoadThrottleTest, QueueBehindStalledLoadIsStillAdmittedInTurn) {
+  RunTest([&] {
+    StartTransaction('a', kNormal, 10s);
+    for (const char name : std::string_view("bcd")) StartTransaction(name, kNormal, 100ms);
+    Sleep(11s);
+    EXPECT_THAT(admission_times_ms_, ElementsAre(0, 500, 600, 700));
+  });
+}
+
 TEST_F(LoadThrottleTest, DeadlineEndsTheWaitAndLeavesTheQueueIntact) {
   RunTest([&] {
     const size_t spare_count = throttle_->GetSpareFrameCount();
