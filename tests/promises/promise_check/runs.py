@@ -59,6 +59,7 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         "--set=server.silence_timeout=": [f"{round(1500 * options.time_scale)}ms"],
         "--set=server.min_relayed_node_count=": ["1", "100"],
         "--set=storage.use_page_cache=": ["true", "true", "false"],
+        "--set=server.min_forwarded_log_rate=": ["1KiB", "1KiB", "256KiB", "8MiB"],
     }
     if generator.random() < 0.25:
         # With fewer nodes, almost every relay group has one member.

@@ -104,6 +104,7 @@ class LaggingReplicasTest : public testing::TestWithParam<uint64_t> {
     configuration.volume.mark_interval = random_.DrawChoice<Duration>({10ms, 50ms, 200ms});
     configuration.volume.replica_backlog_bytes = random_.DrawChoice({16, 1024}) << 10;
     configuration.volume.uses_distributors = random_.DrawBoolean();
+    if (random_.DrawBoolean()) configuration.volume.min_forwarded_log_rate = 0;
     return configuration;
   }
 

@@ -15,6 +15,7 @@ class LogPathFaultsTest : public testing::TestWithParam<uint64_t> {
     configuration.node_counts.fill(4);
     configuration.log_nodes_per_site = 3;
     configuration.server_count = 3;
+    if (GetParam() % 2 == 0) configuration.volume.min_forwarded_log_rate = 0;
     return configuration;
   }
 
@@ -90,6 +91,29 @@ TEST_P(LogPathFaultsTest, OldWriterKeepsItsSiteAndOneMoreLogNode) {
       scenario.WaitForWriter(&writer);
       scenario.StartBurst();
       scenario.SetIsolated(side, false);
+      scenario.GetOperator().RequireRedundancy();
+    }
+  });
+}
+
+// With forwarding, subscribers have synced batches that their sources have not. Site c has none of them.
+TEST_P(LogPathFaultsTest, SlowLogDisksLosePowerWithTheWriter) {
+  RunScript([&] {
+    for (int round = 0; round < 3; ++round) {
+      Machines machines = {&scenario.WaitForWriter(), &DrawLogNode("a"), &DrawLogNode("b")};
+      std::vector<LatencyModel> latencies;
+      for (Machine* machine : machines) {
+        latencies.push_back(std::exchange(machine->GetDisk().GetOptions().sync_latency, {20ms, 80ms}));
+      }
+      const Machines site_nodes = scenario.GetMachines({"log-c0", "log-c1", "log-c2"});
+      scenario.SetIsolated(site_nodes, true);
+      scenario.RunLoad(random.DrawDuration(100ms, 1500ms));
+      Scenario::CutPower(machines);
+      scenario.SetIsolated(site_nodes, false);
+      for (size_t index = 0; index < machines.size(); ++index) {
+        machines[index]->GetDisk().GetOptions().sync_latency = latencies[index];
+      }
+      Scenario::StartStoppedMachines(machines);
       scenario.GetOperator().RequireRedundancy();
     }
   });
