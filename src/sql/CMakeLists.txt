@@ -99,6 +99,7 @@ hexad_add_library(sql
     row_codec.cc
     session/deferred_statements.cc
     session/key_announcement.cc
+    session/plan_pool.cc
     session/portal.cc
     session/postgres_settings.cc
     session/session.cc
@@ -106,6 +107,7 @@ hexad_add_library(sql
     session/session_statement.cc
     session/settings.cc
     session/startup_parameters.cc
+    session/statement_planner.cc
     session/statement_preparer.cc
     session/transaction_block.cc
     statements/copy.cc

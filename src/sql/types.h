@@ -36,6 +36,8 @@ class TimeZone {
   [[nodiscard]] int64_t FindOffset(absl::Time instant) const;
   [[nodiscard]] int64_t FindLocalOffset(absl::CivilSecond local_time) const;
 
+  bool operator==(const TimeZone&) const = default;
+
  private:
   // UTC for a fixed zone: Abseil never frees a zone, so it loads only those of the IANA database.
   absl::TimeZone rules_;

@@ -21,6 +21,8 @@ class RowRequester {
 
   // `request_change` may be null.
   RowRequester(const ScanPlan& plan, ExecutionContext& context, ChangeRequester request_change);
+  // Between executions: `context` replaces that of the constructor.
+  void SetContext(ExecutionContext& context) { context_ = &context; }
 
   // These two take keys of the plan's index. The second returns the number of entries that are known.
   void RequestKey(std::string_view key);
@@ -33,7 +35,7 @@ class RowRequester {
   void RequestRow(std::string_view key);
 
   const ScanPlan& plan_;
-  ExecutionContext& context_;
+  ExecutionContext* context_;
   const ChangeRequester request_change_;
   // Null if evaluating the plan's filter could have an effect.
   const Expression* const filter_;

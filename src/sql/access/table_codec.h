@@ -51,6 +51,8 @@ IndexChange DecodeIndexChange(std::string_view log_key, std::string_view log_val
 class IndexEncoder {
  public:
   IndexEncoder(const Table& table, const Index& index, ExecutionContext& context);
+  // Between executions: `context` replaces that of the constructor.
+  void SetContext(ExecutionContext& context) { context_ = &context; }
 
   [[nodiscard]] const Index& GetIndex() const { return *index_; }
   // Replaces `key` by the encoding of the row's values in the index, or by nothing if the row has no entry. Returns

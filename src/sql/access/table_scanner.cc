@@ -76,7 +76,7 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
   reads_table_ = IsByPrimaryKey();
   if (plan_.table.generate_rows != nullptr) {
     element_bytes_.reset();
-    view_rows_ = plan_.table.generate_rows(context_);
+    view_rows_ = plan_.table.generate_rows(*context_);
     std::ranges::reverse(view_rows_);
     return;
   }
@@ -88,7 +88,7 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
   if (prefix_count_ <= 1 && !(is_point_lookup && request_change_)) {
     loaded_prefix_end_ = prefix_count_;
   } else {
-    loaded_prefix_end_ = context_.has_loaded_first_pages && is_point_lookup ? TakeBatchRowCount() : 0;
+    loaded_prefix_end_ = context_->has_loaded_first_pages && is_point_lookup ? TakeBatchRowCount() : 0;
   }
 }
 
@@ -118,7 +118,7 @@ void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {
   next_prefix_ = prefix_count_ = 0;
   batch_row_limit_ = row_limit;
   for (const Expression& condition : plan_.preconditions) {
-    if (!IsSatisfied(condition, {}, context_)) return;
+    if (!IsSatisfied(condition, {}, *context_)) return;
   }
   if (path.has_range &&
       !(EncodeBound(path.lower_bound, /*is_upper=*/false, start_suffix_) &&
@@ -138,14 +138,14 @@ void TableScanner::RequestReads(std::optional<uint64_t> row_limit) {
 
 void TableScanner::LoadPrefixPages() {
   loaded_prefix_end_ = next_prefix_ + 1;
-  if (!context_.speculative_reader.ExpectsCacheMisses()) return;
+  if (!context_->speculative_reader.ExpectsCacheMisses()) return;
   const size_t row_count = TakeBatchRowCount();
-  LoadRequestedPages(context_, [&] { loaded_prefix_end_ = RequestPrefixReads(row_count); });
+  LoadRequestedPages(*context_, [&] { loaded_prefix_end_ = RequestPrefixReads(row_count); });
 }
 
 size_t TableScanner::RequestPrefixReads(size_t row_count) {
   size_t index = next_prefix_;
-  for (; index < prefix_count_ && row_count > 0 && context_.speculative_reader.HasCapacity(); ++index) {
+  for (; index < prefix_count_ && row_count > 0 && context_->speculative_reader.HasCapacity(); ++index) {
     if (plan_.path.IsPointLookup()) {
       GetRequester().RequestKey(prefixes_[index]);
       --row_count;
@@ -159,7 +159,7 @@ size_t TableScanner::RequestPrefixReads(size_t row_count) {
 }
 
 size_t TableScanner::TakeBatchRowCount() {
-  const size_t max_count = GetMaxRequestedRowCount(context_, request_change_ ? plan_.table.indexes.size() : 0);
+  const size_t max_count = GetMaxRequestedRowCount(*context_, request_change_ ? plan_.table.indexes.size() : 0);
   if (!batch_row_limit_) return max_count;
   const size_t row_count = std::clamp<uint64_t>(*batch_row_limit_, 1, max_count);
   batch_row_limit_ = 2 * row_count;
@@ -167,12 +167,12 @@ size_t TableScanner::TakeBatchRowCount() {
 }
 
 RowRequester& TableScanner::GetRequester() {
-  if (requester_ == nullptr) requester_ = std::make_unique<RowRequester>(plan_, context_, request_change_);
+  if (requester_ == nullptr) requester_ = std::make_unique<RowRequester>(plan_, *context_, request_change_);
   return *requester_;
 }
 
 void TableScanner::OpenCursor(engine::TreeId tree, engine::KeyRange range, bool is_reverse) {
-  cursor_ = context_.transaction.Scan(tree, std::move(range), is_reverse);
+  cursor_ = context_->transaction.Scan(tree, std::move(range), is_reverse);
   if (!batch_row_limit_) cursor_->ExpectFullRead();
   reads_cursor_directly_ = reads_table_ && !request_change_;
 }
@@ -180,8 +180,8 @@ void TableScanner::OpenCursor(engine::TreeId tree, engine::KeyRange range, bool 
 void TableScanner::BypassIndexIfUnselective() {
   double fraction = 0;
   for (const std::string& prefix : std::span(prefixes_).first(prefix_count_)) {
-    context_.transaction.CheckForInterrupt();
-    fraction += context_.transaction.EstimateRangeFraction(plan_.path.index->tree, MakeRange(prefix));
+    context_->transaction.CheckForInterrupt();
+    fraction += context_->transaction.EstimateRangeFraction(plan_.path.index->tree, MakeRange(prefix));
   }
   if (fraction * kScannedRowsPerLookup < 1) return;
   reads_table_ = true;
@@ -198,7 +198,7 @@ void TableScanner::ComputePrefixes() {
   std::vector<Value> elements;
   if (path.array_position) [[unlikely]] {
     array = path.equalities[*path.array_position].data();
-    if (const Value& value = EvaluateExpression(*array, {}, context_); !IsNull(value))
+    if (const Value& value = EvaluateExpression(*array, {}, *context_); !IsNull(value))
       elements = DecodeArray(array->type.id, value);
     combination_count = elements.size();
   }
@@ -210,7 +210,7 @@ void TableScanner::ComputePrefixes() {
     bool can_match = true;
     for (const std::vector<Expression>& values : path.equalities) {
       const Expression& expression = values[values.size() == 1 ? 0 : combination];
-      const Value& value = &expression == array ? elements[combination] : EvaluateExpression(expression, {}, context_);
+      const Value& value = &expression == array ? elements[combination] : EvaluateExpression(expression, {}, *context_);
       const TypeId type = &expression == array ? GetElementType(expression.type.id) : expression.type.id;
       can_match = can_match && CanEqualKeyColumn(type, value);
       if (can_match) AppendKeyColumn(type, value, prefix);
@@ -219,7 +219,7 @@ void TableScanner::ComputePrefixes() {
     ++prefix_count_;
     // Each item of a list repeats the other columns' values, and may itself be a long parameter.
     if (combination_count > 1 && prefix.size() > kLiteralBytesPerNode)
-      ChargeIntermediateBytes(prefix.capacity(), context_);
+      ChargeIntermediateBytes(prefix.capacity(), *context_);
   }
   if (prefix_count_ <= 1) return;
   const std::span prefixes(prefixes_.data(), prefix_count_);
@@ -238,7 +238,7 @@ bool TableScanner::EncodeBound(const std::optional<RangeBound>& bound, bool is_u
     if (is_upper) AppendKeyColumn(type, Value(), suffix);
     return true;
   }
-  const Value& value = EvaluateExpression(bound->value, {}, context_);
+  const Value& value = EvaluateExpression(bound->value, {}, *context_);
   if (IsNull(value)) return false;
   AppendKeyColumn(type, value, suffix);
   if (bound->is_inclusive == is_upper) suffix += kAfterAllColumns;
@@ -256,12 +256,12 @@ bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
   while (cursor_ == nullptr || !ReadCursorEntry(key, value)) {
     cursor_.reset();
     if (next_prefix_ == prefix_count_) return false;
-    context_.transaction.CheckForInterrupt();
+    context_->transaction.CheckForInterrupt();
     LoadPrefixPagesIfDue();
     const std::string& prefix = prefixes_[next_prefix_++];
     if (!path.IsPointLookup()) {
       OpenCursor(path.index->tree, MakeRange(prefix), path.is_reverse);
-    } else if (context_.transaction.Get(path.index->tree, prefix, entry_buffer_)) {
+    } else if (context_->transaction.Get(path.index->tree, prefix, entry_buffer_)) {
       key = prefix;
       value = entry_buffer_;
       break;
@@ -271,7 +271,7 @@ bool TableScanner::ReadEntry(std::string_view& key, std::string_view& value) {
 }
 
 void TableScanner::ReadEntryBatch() {
-  const bool expects_misses = context_.speculative_reader.ExpectsCacheMisses();
+  const bool expects_misses = context_->speculative_reader.ExpectsCacheMisses();
   const size_t max_count = expects_misses
                                ? TakeBatchRowCount()
                                : std::clamp(2 * entry_count_, kMinPrefetchedRowCount, kMaxPrefetchedRowCount);
@@ -284,11 +284,11 @@ void TableScanner::ReadEntryBatch() {
     entries_[entry_count_].key = key;
     entries_[entry_count_++].value = value;
     if (expects_misses) continue;
-    context_.transaction.Prefetch(plan_.table.primary_key.tree,
-                                  DecodeIndexEntry(plan_.table, *plan_.path.index, key, value, row_));
+    context_->transaction.Prefetch(plan_.table.primary_key.tree,
+                                   DecodeIndexEntry(plan_.table, *plan_.path.index, key, value, row_));
   }
   if (!expects_misses || entry_count_ == 0) return;
-  LoadRequestedPages(context_, [this] {
+  LoadRequestedPages(*context_, [this] {
     for (const IndexEntry& entry : std::span(entries_).first(entry_count_)) {
       reads_table_ ? GetRequester().RequestChange(entry.key, entry.value)
                    : GetRequester().RequestIndexedRow(entry.key, entry.value);
@@ -298,7 +298,7 @@ void TableScanner::ReadEntryBatch() {
 
 bool TableScanner::ReadCursorEntry(std::string_view& key, std::string_view& value) {
   if (next_entry_ == entry_count_) {
-    if (!LooksUpRows() && !(request_change_ && context_.speculative_reader.ExpectsCacheMisses())) {
+    if (!LooksUpRows() && !(request_change_ && context_->speculative_reader.ExpectsCacheMisses())) {
       return cursor_->ReadNext(key, value);
     }
     ReadEntryBatch();
@@ -313,7 +313,7 @@ void TableScanner::ReadIndexedRow(std::string_view index_key, std::string_view i
   const Table& table = plan_.table;
   key_ = DecodeIndexEntry(table, *plan_.path.index, index_key, index_value, row_);
   if (plan_.is_index_only) return plan_.codec.DecodeKey(key_, row_);
-  if (!context_.transaction.Get(table.primary_key.tree, key_, row_buffer_)) {
+  if (!context_->transaction.Get(table.primary_key.tree, key_, row_buffer_)) {
     throw Error(sql_state::kDataCorrupted, R"(index "{}" has an entry for a row that is not in table "{}")",
                 plan_.path.index->name, table.name);
   }
@@ -344,12 +344,12 @@ bool TableScanner::ReadRowOfAnySource() {
 }
 
 bool TableScanner::ReadLockedRow() {
-  engine::Transaction& transaction = context_.transaction;
+  engine::Transaction& transaction = context_->transaction;
   // The main job of a ledger: one descent, and no snapshot. A statement with one key takes effect when it has the lock.
   // With more keys it would act on a different state for each. REPEATABLE READ, and a portal that has a snapshot, must
   // see the row at that snapshot.
   if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
-      context_.isolation == engine::Isolation::kReadCommitted && !context_.has_restored_view &&
+      context_->isolation == engine::Isolation::kReadCommitted && !context_->has_restored_view &&
       !plan_.skips_locked_rows) {
     if (next_prefix_ == prefix_count_) return false;
     LoadPrefixPagesIfDue();
@@ -369,7 +369,7 @@ bool TableScanner::ReadLockedRow() {
     if (locked_row_buffer_ == stored_value_) return true;
     RecordProbe("sql.recheck_after_lock");
     plan_.codec.DecodeStoredValue(locked_row_buffer_, row_);
-    if (IsSatisfied(plan_.filter, row_, context_)) return true;
+    if (IsSatisfied(plan_.filter, row_, *context_)) return true;
   }
   return false;
 }
@@ -384,8 +384,8 @@ bool TableScanner::LockRow(std::string_view key) {
 
 bool TableScanner::LockCurrentKey() {
   const engine::TreeId tree = plan_.table.primary_key.tree;
-  return plan_.skips_locked_rows ? context_.transaction.TryLockAndGetSameEntry(tree, key_, locked_row_buffer_)
-                                 : context_.transaction.LockAndGetSameEntry(tree, key_, locked_row_buffer_);
+  return plan_.skips_locked_rows ? context_->transaction.TryLockAndGetSameEntry(tree, key_, locked_row_buffer_)
+                                 : context_->transaction.LockAndGetSameEntry(tree, key_, locked_row_buffer_);
 }
 
 bool TableScanner::RecheckLockedRow() {
@@ -394,7 +394,7 @@ bool TableScanner::RecheckLockedRow() {
 }
 
 bool TableScanner::RecheckFilter() {
-  return IsSatisfied(IsByPrimaryKey() ? plan_.path.residual_filter : plan_.filter, row_, context_);
+  return IsSatisfied(IsByPrimaryKey() ? plan_.path.residual_filter : plan_.filter, row_, *context_);
 }
 
 bool TableScanner::IsIsolatedFromLaterStatements() const {

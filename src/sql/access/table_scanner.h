@@ -70,7 +70,12 @@ class TableScanner {
  public:
   // Give `request_change` if the caller changes index entries of the rows.
   TableScanner(const ScanPlan& plan, ExecutionContext& context, RowRequester::ChangeRequester request_change = nullptr)
-      : plan_(plan), context_(context), request_change_(std::move(request_change)), row_(plan.table.columns.size()) {}
+      : plan_(plan), context_(&context), request_change_(std::move(request_change)), row_(plan.table.columns.size()) {}
+  // Between executions: `context` replaces that of the constructor.
+  void SetContext(ExecutionContext& context) {
+    context_ = &context;
+    if (requester_ != nullptr) requester_->SetContext(context);
+  }
 
   // Computes the key ranges from the statement's parameters. `row_limit` is a hint that the caller stops after that
   // many rows.
@@ -100,7 +105,7 @@ class TableScanner {
   // Moves to the next row that satisfies the filter at the snapshot.
   bool ReadRow() {
     while (ReadUnfilteredRow()) {
-      if (IsSatisfied(*row_filter_, row_, context_)) return true;
+      if (IsSatisfied(*row_filter_, row_, *context_)) return true;
     }
     return false;
   }
@@ -163,7 +168,7 @@ class TableScanner {
   bool RecheckLockedRow();
 
   const ScanPlan& plan_;
-  ExecutionContext& context_;
+  ExecutionContext* context_;
   const RowRequester::ChangeRequester request_change_;
   // Null until a cache miss is expected.
   std::unique_ptr<RowRequester> requester_;

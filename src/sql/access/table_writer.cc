@@ -62,7 +62,7 @@ bool IsRepeatable(const Expression& expression) {
 
 TableWriter::TableWriter(const Table& table, ExecutionContext& context, std::vector<Assignment> assignments)
     : table_(table),
-      context_(context),
+      context_(&context),
       codec_(table),
       key_encoder_(table, table.primary_key, context),
       checks_(table.checks),
@@ -107,17 +107,17 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
                   R"(null value in column "{}" of relation "{}" violates not-null constraint)", column.name,
                   table_.name);
       error.column_name = column.name;
-      DescribeFailingRow(table_, row, context_.GetValueContext(), error);
+      DescribeFailingRow(table_, row, context_->GetValueContext(), error);
       throw std::move(error);
     }
     ++value;
   }
   for (const Check& check : checks_) {
-    if (!IsFalse(EvaluateExpression(check.condition, row, context_))) continue;
+    if (!IsFalse(EvaluateExpression(check.condition, row, *context_))) continue;
     Error error(sql_state::kCheckViolation, R"(new row for relation "{}" violates check constraint "{}")", table_.name,
                 check.name);
     error.constraint_name = check.name;
-    DescribeFailingRow(table_, row, context_.GetValueContext(), error);
+    DescribeFailingRow(table_, row, context_->GetValueContext(), error);
     throw std::move(error);
   }
 }
@@ -137,7 +137,7 @@ size_t TableWriter::GetMaxAnnouncedRowCount() const {
 void TableWriter::PrefetchKeys() {
   const size_t row_count = std::exchange(announced_row_count_, 0);
   if (row_count == 0) return;
-  engine::Transaction& transaction = context_.transaction;
+  engine::Transaction& transaction = context_->transaction;
   absl::InlinedVector<const AnnouncedKeys*, 4> scattered_keys;
   for (const AnnouncedKeys& announced : announced_keys_) {
     const std::span keys(announced.keys.data(), row_count);
@@ -162,24 +162,24 @@ const Index* TableWriter::TryInsertRow(std::span<const Value> row) {
   codec_.EncodeStoredValue(row, stored_value_);
   if (table_.HasPrimaryKey()) {
     EncodeIndexColumns(table_, table_.primary_key, row, key_);
-    if (!context_.transaction.Insert(table_.primary_key.tree, key_, stored_value_)) return &table_.primary_key;
+    if (!context_->transaction.Insert(table_.primary_key.tree, key_, stored_value_)) return &table_.primary_key;
   } else {
-    EncodeGeneratedKey(context_.transaction.GenerateUniqueId(), key_);
-    context_.transaction.PutNew(table_.primary_key.tree, key_, stored_value_);
+    EncodeGeneratedKey(context_->transaction.GenerateUniqueId(), key_);
+    context_->transaction.PutNew(table_.primary_key.tree, key_, stored_value_);
   }
   for (const IndexEncoder& encoder : index_encoders_) {
     encoder.EncodeEntry(row, key_, entry_);
     if (!TryInsertEntry(encoder.GetIndex())) return &encoder.GetIndex();
   }
-  if (has_foreign_keys_) context_.foreign_keys.AddRowChange(table_, {.new_key = key_, .new_row = row});
+  if (has_foreign_keys_) context_->foreign_keys.AddRowChange(table_, {.new_key = key_, .new_row = row});
   return nullptr;
 }
 
 void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
-  const bool is_rewrite = has_foreign_keys_ && context_.foreign_keys.IsRewrite(table_, key);
+  const bool is_rewrite = has_foreign_keys_ && context_->foreign_keys.IsRewrite(table_, key);
   if (affects_foreign_keys_ || is_rewrite) old_row_.assign(row.begin(), row.end());
   for (size_t index = 0; index < assignments_.size(); ++index) {
-    assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, context_);
+    assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, *context_);
   }
   for (auto& [encoder, old_entry] : changed_indexes_) encoder->EncodeEntry(row, key, old_entry);
   for (size_t index = 0; index < assignments_.size(); ++index)
@@ -190,10 +190,10 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
   key_ = key;
   if (can_change_key_) EncodeIndexColumns(table_, table_.primary_key, row, key_);
   if (key_ == key) {
-    context_.transaction.Put(table_.primary_key.tree, key, stored_value_);
+    context_->transaction.Put(table_.primary_key.tree, key, stored_value_);
   } else {
-    context_.transaction.EraseForKeyChange(table_.primary_key.tree, key);
-    if (!context_.transaction.Insert(table_.primary_key.tree, key_, stored_value_)) {
+    context_->transaction.EraseForKeyChange(table_.primary_key.tree, key);
+    if (!context_->transaction.Insert(table_.primary_key.tree, key_, stored_value_)) {
       ThrowUniqueViolation(table_.primary_key, row);
     }
   }
@@ -204,43 +204,43 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
     if (!TryInsertEntry(encoder->GetIndex())) ThrowUniqueViolation(encoder->GetIndex(), row);
   }
   if (affects_foreign_keys_ || is_rewrite)
-    context_.foreign_keys.AddRowChange(table_, {key, std::exchange(old_row_, {}), key_, row, is_rewrite});
+    context_->foreign_keys.AddRowChange(table_, {key, std::exchange(old_row_, {}), key_, row, is_rewrite});
 }
 
 void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
-  const bool is_rewrite = has_foreign_keys_ && context_.foreign_keys.IsRewrite(table_, key);
-  context_.transaction.Erase(table_.primary_key.tree, key);
+  const bool is_rewrite = has_foreign_keys_ && context_->foreign_keys.IsRewrite(table_, key);
+  context_->transaction.Erase(table_.primary_key.tree, key);
   for (const IndexEncoder& encoder : index_encoders_) {
     encoder.EncodeEntry(row, key, entry_);
     EraseEntry(encoder.GetIndex(), entry_);
   }
   if (affects_foreign_keys_)
-    context_.foreign_keys.AddRowChange(table_, {.old_key = key, .old_row = row, .is_rewrite = is_rewrite});
+    context_->foreign_keys.AddRowChange(table_, {.old_key = key, .old_row = row, .is_rewrite = is_rewrite});
 }
 
 void TableWriter::ThrowUniqueViolation(const Index& index, std::span<const Value> row) const {
-  throw MakeUniqueViolation(table_, index, row, context_);
+  throw MakeUniqueViolation(table_, index, row, *context_);
 }
 
 bool TableWriter::TryInsertEntry(const Index& index) {
   if (entry_.key.empty()) return true;
   if (index.state == IndexState::kBuilding) [[unlikely]] {
-    LogIndexChange(context_.transaction, index, entry_, /*is_insertion=*/true);
+    LogIndexChange(context_->transaction, index, entry_, /*is_insertion=*/true);
     return true;
   }
-  if (entry_.CanConflict()) return context_.transaction.Insert(index.tree, entry_.key, entry_.value);
-  context_.transaction.Put(index.tree, entry_.key, entry_.value);
+  if (entry_.CanConflict()) return context_->transaction.Insert(index.tree, entry_.key, entry_.value);
+  context_->transaction.Put(index.tree, entry_.key, entry_.value);
   return true;
 }
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return;
   if (index.state == IndexState::kBuilding)
-    return LogIndexChange(context_.transaction, index, entry, /*is_insertion=*/false);
+    return LogIndexChange(context_->transaction, index, entry, /*is_insertion=*/false);
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
   // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
-  if (entry.CanConflict()) context_.transaction.LockAndGetLatest(index.tree, entry.key, discarded_value_);
-  context_.transaction.Erase(index.tree, entry.key);
+  if (entry.CanConflict()) context_->transaction.LockAndGetLatest(index.tree, entry.key, discarded_value_);
+  context_->transaction.Erase(index.tree, entry.key);
 }
 
 }  // namespace hexad::sql

@@ -19,6 +19,12 @@ class TableWriter {
   TableWriter(const Table& table, ExecutionContext& context, std::vector<Assignment> assignments = {});
   TableWriter(const TableWriter&) = delete;
   TableWriter& operator=(const TableWriter&) = delete;
+  // Between executions: `context` replaces that of the constructor.
+  void SetContext(ExecutionContext& context) {
+    context_ = &context;
+    key_encoder_.SetContext(context);
+    for (IndexEncoder& encoder : index_encoders_) encoder.SetContext(context);
+  }
 
   // Checks the NOT NULL and CHECK constraints.
   void ValidateRow(std::span<const Value> row);
@@ -79,7 +85,7 @@ class TableWriter {
   void RequestNewEntry(const Index& index, std::span<const Certainty> certainties, Certainty key_certainty);
 
   const Table& table_;
-  ExecutionContext& context_;
+  ExecutionContext* context_;
   RowCodec codec_;
   IndexEncoder key_encoder_;
   // One for each of the table's indexes.

@@ -21,7 +21,7 @@ void TableWriter::RequestInsertionReads(std::span<const Value> row, std::span<co
   // A generated key is greater than all earlier ones.
   table_.HasPrimaryKey() ? static_cast<void>(EncodeIndexColumns(table_, table_.primary_key, row, key_))
                          : EncodeGeneratedKey(INT64_MAX, key_);
-  RequestKey(context_.speculative_reader, table_.primary_key, key_, Use::kLock, key_certainty);
+  RequestKey(context_->speculative_reader, table_.primary_key, key_, Use::kLock, key_certainty);
   for (const IndexEncoder& encoder : index_encoders_) {
     encoder.EncodeEntry(row, key_, entry_);
     RequestNewEntry(encoder.GetIndex(), certainties, key_certainty);
@@ -32,7 +32,7 @@ void TableWriter::RequestUpdateReads(std::string_view key, std::span<Value> row)
   updated_certainties_.assign(table_.columns.size(), Certainty::kExact);
   for (size_t index = 0; index < assignments_.size(); ++index) {
     const auto& [column, expression] = assignments_[index];
-    updated_certainties_[column] = PredictValue(expression, row, context_, assigned_values_[index]);
+    updated_certainties_[column] = PredictValue(expression, row, *context_, assigned_values_[index]);
   }
   for (auto& [encoder, old_entry] : changed_indexes_) encoder->EncodeEntry(row, key, old_entry);
   for (size_t index = 0; index < assignments_.size(); ++index) {
@@ -43,7 +43,7 @@ void TableWriter::RequestUpdateReads(std::string_view key, std::span<Value> row)
   if (can_change_key_) {
     key_certainty = GetKeyCertainty(table_.primary_key, updated_certainties_);
     EncodeIndexColumns(table_, table_.primary_key, row, key_);
-    RequestKey(context_.speculative_reader, table_.primary_key, key_, Use::kLock, key_certainty);
+    RequestKey(context_->speculative_reader, table_.primary_key, key_, Use::kLock, key_certainty);
   }
   for (const auto& [encoder, old_entry] : changed_indexes_) {
     encoder->EncodeEntry(row, key_, entry_);
@@ -69,7 +69,7 @@ void TableWriter::RequestNewEntry(const Index& index, std::span<const Certainty>
 
 void TableWriter::RequestEntry(const Index& index, const IndexEntry& entry, Certainty certainty) {
   if (entry.key.empty()) return;
-  RequestKey(context_.speculative_reader, index, entry.key, entry.CanConflict() ? Use::kLock : Use::kWrite, certainty);
+  RequestKey(context_->speculative_reader, index, entry.key, entry.CanConflict() ? Use::kLock : Use::kWrite, certainty);
 }
 
 }  // namespace hexad::sql

@@ -175,6 +175,14 @@ void SessionCatalog::RecordDependencyOnAllObjects() {
   if (stamp_.generation == 0) stamp_.generation = generation_;
 }
 
+CatalogStamp SessionCatalog::RepeatLookups(const CatalogStamp& stamp) {
+  stamp_ = {.change_lsn = stamp.change_lsn};
+  if (stamp.change_lsn != Lsn()) transaction_.ObserveCatalogChange(stamp.change_lsn);
+  if (stamp.generation != 0) RecordDependencyOnAllObjects();
+  if (stamp.path_version != 0) GetSearchPath();
+  return TakeStamp();
+}
+
 void SessionCatalog::DiscardParts() {
   ++generation_;
   parts_.clear();

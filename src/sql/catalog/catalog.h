@@ -76,6 +76,10 @@ class SessionCatalog {
 
   // What the lookups since the last call depend on.
   CatalogStamp TakeStamp() { return std::exchange(stamp_, {}); }
+  // For a plan that another session has made from the same version and search path, with `stamp` as its stamp. Observes
+  // what those lookups have, and returns this session's stamp for them.
+  CatalogStamp RepeatLookups(const CatalogStamp& stamp);
+  [[nodiscard]] bool HasOwnChanges() const { return has_own_changes_; }
   // For a lookup whose result any schema change can alter.
   void RecordDependencyOnAllObjects();
   bool IsCurrent(const CatalogStamp& stamp) {

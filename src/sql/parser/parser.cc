@@ -254,6 +254,10 @@ int ParsedStatement::GetPosition(int location) const {
   return ConvertToPosition(GetQueryText(), offset);
 }
 
+bool ParsedStatement::IsWholeQuery() const {
+  return query_->tree->statements.size() == 1 && query_->tree->statements.front() == root_;
+}
+
 size_t ParsedStatement::GetMemoryBytes() const {
   return query_->tree->size_bytes + 2 * (query_->text.size() + query_->literals.size() * sizeof(LiteralRange));
 }

@@ -30,7 +30,7 @@ struct ParsedQuery {
   std::shared_ptr<const ParseTree> tree;
 };
 
-// Its session's fiber owns it.
+// Immutable, so any thread may read it.
 class ParsedStatement {
  public:
   ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root, bool has_subquery = false)
@@ -44,6 +44,8 @@ class ParsedStatement {
   // Whether a write has a subquery in an expression.
   [[nodiscard]] bool HasSubquery() const { return has_subquery_; }
   [[nodiscard]] std::string_view GetQueryText() const { return query_->text; }
+  // False if that text has other statements, or if this one is inside another.
+  [[nodiscard]] bool IsWholeQuery() const;
   // Of the whole query's text and tree.
   [[nodiscard]] size_t GetMemoryBytes() const;
 

@@ -74,7 +74,8 @@ bool DeferredStatements::TryRunRevealed(SessionPortal& portal) {
 
 void DeferredStatements::RunStatement(Entry& entry, bool is_deferred) {
   preparer_.BeginDataStatement(*entry.statement);
-  Plan& plan = *entry.statement->plan;
+  const PlanLease lease = preparer_.LeasePlan(*entry.statement);
+  Plan& plan = *lease.GetPlan();
   if (is_deferred && !CanDefer(plan)) ThrowChangedOutcome(plan);
   context_.has_loaded_first_pages = false;
   context_.parameters = entry.parameters;

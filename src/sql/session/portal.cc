@@ -27,7 +27,9 @@ void PortalSet::FailSince(uint64_t mark) {
 void PortalSet::ChargeReplacedPlan(const SessionStatement& statement, RetainedMemory& memory) {
   std::shared_ptr<RetainedMemory::Share> share;
   for (SessionPortal& portal : portals_) {
-    if (portal.statement_.get() != &statement || portal.plan_ == nullptr || portal.plan_share_ != nullptr) continue;
+    if (portal.statement_.get() != &statement || portal.plan_.GetPlan() == nullptr || portal.plan_.IsShared() ||
+        portal.plan_share_ != nullptr)
+      continue;
     if (share == nullptr) {
       share = std::make_shared<RetainedMemory::Share>(memory);
       share->SetBytes(portal.plan_->memory_bytes);
@@ -38,7 +40,7 @@ void PortalSet::ChargeReplacedPlan(const SessionStatement& statement, RetainedMe
 
 bool PortalSet::HasLockingPortal(Oid table_oid) const {
   return std::any_of(portals_.begin(), portals_.end(), [table_oid](const SessionPortal& portal) {
-    const Plan* const plan = portal.plan_.get();
+    const Plan* const plan = portal.plan_.GetPlan();
     if (plan == nullptr || plan->statement_class != StatementClass::kLockingRead) return false;
     const auto is_table = [table_oid](const TableUse& use) { return use.table->oid == table_oid; };
     return plan->table != nullptr ? plan->table->oid == table_oid : std::ranges::any_of(plan->table_uses, is_table);
@@ -47,7 +49,7 @@ bool PortalSet::HasLockingPortal(Oid table_oid) const {
 
 void PortalSet::ReleaseExpressionBytes(const Plan* plan, size_t byte_count) {
   for (SessionPortal& portal : portals_) {
-    if (portal.plan_.get() != plan) continue;
+    if (portal.plan_.GetPlan() != plan) continue;
     const size_t released_bytes = std::min(byte_count, portal.expression_bytes_);
     portal.expression_bytes_ -= released_bytes;
     byte_count -= released_bytes;
@@ -73,11 +75,12 @@ void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& stat
 void SessionPortal::EndExecution(State state) {
   if (state_ == State::kClosed) return;
   const bool was_executable = std::exchange(state_, state) != State::kFinished;
-  if (plan_ != nullptr) {
+  if (plan_.GetPlan() != nullptr) {
     rows_.reset();
     catalog_.reset();
     view_.reset();
-    plan_.reset();
+    if (plan_.IsShared()) plan_->expression_bytes += expression_bytes_;
+    plan_.Release();
     plan_share_.reset();
   }
   if (was_executable && GetParameterBytes() > kMaxReusedParameterBytes) {
@@ -102,10 +105,12 @@ size_t SessionPortal::GetRetainedBytes() const {
   // A named statement has its own share.
   const size_t statement_bytes = statement_->memory_share.GetBytes() == 0 ? statement_->GetMemoryBytes() : 0;
   const size_t stream_bytes = rows_ == nullptr ? 0 : rows_->GetBufferBytes();
-  return statement_bytes + GetParameterBytes() + expression_bytes_ + row_bytes_ + stream_bytes;
+  // Each portal leases a plan of its own.
+  const size_t plan_bytes = plan_.IsShared() ? plan_->memory_bytes : 0;
+  return statement_bytes + plan_bytes + GetParameterBytes() + expression_bytes_ + row_bytes_ + stream_bytes;
 }
 
-void SessionPortal::Open(std::shared_ptr<Plan> plan, bool has_source) {
+void SessionPortal::Open(PlanLease plan, bool has_source) {
   plan_ = std::move(plan);
   if (plan_->UsesTables()) {
     view_ = context_.transaction.SaveReadView();
@@ -124,14 +129,14 @@ void SessionPortal::StartExecution() {
   state_ = State::kSuspended;
 }
 
-void SessionPortal::SetRows(std::shared_ptr<Plan> plan, std::unique_ptr<RowStream> rows) {
+void SessionPortal::SetRows(PlanLease plan, std::unique_ptr<RowStream> rows) {
   state_ = State::kSuspended;
   plan_ = std::move(plan);
   rows_ = std::move(rows);
 }
 
 uint64_t SessionPortal::SendRows(uint64_t row_limit) {
-  const absl::Cleanup release_freed_bytes = [this, plan = plan_.get()] {
+  const absl::Cleanup release_freed_bytes = [this, plan = plan_.GetPlan()] {
     if (context_.freed_expression_bytes > 0) portals_.ReleaseExpressionBytes(plan, context_.freed_expression_bytes);
   };
   uint64_t row_count = 0;

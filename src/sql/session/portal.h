@@ -52,13 +52,13 @@ class SessionPortal final
 
   // Saves the view of the current statement, which is an execution of `plan`, and becomes opened. `has_source` says
   // that it reads a table or a system view.
-  void Open(std::shared_ptr<Plan> plan, bool has_source);
+  void Open(PlanLease plan, bool has_source);
   // Null if the remaining rows depend on no view.
   [[nodiscard]] const engine::ReadView* GetView() const { return view_.get(); }
   // Starts the execution of an opened portal, whose view has been restored.
   void StartExecution();
   // Takes over the rows of an execution of `plan`, and becomes suspended.
-  void SetRows(std::shared_ptr<Plan> plan, std::unique_ptr<RowStream> rows);
+  void SetRows(PlanLease plan, std::unique_ptr<RowStream> rows);
   // Unless it is null, it gets the rows instead of the client.
   void SetRowReceiver(std::function<void(const Row&)> receiver) { receive_row_ = std::move(receiver); }
   // Sends at most `row_limit` rows, or all if that is 0, and returns their number. Finishes if there were fewer.
@@ -87,7 +87,7 @@ class SessionPortal final
   size_t row_bytes_ = 0;
 
   // While opened or suspended. The statement may be planned again meanwhile, but `rows_` refers to `plan_`.
-  std::shared_ptr<Plan> plan_;
+  PlanLease plan_;
   // Null until the statement's share no longer covers `plan_`. All portals of that plan have the same one.
   std::shared_ptr<RetainedMemory::Share> plan_share_;
   std::unique_ptr<engine::ReadView> view_;

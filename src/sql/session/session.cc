@@ -33,6 +33,7 @@ struct SharedState {
   engine::MemoryQuota unnamed_statement_quota{options.total_work_memory_bytes,
                                               "the limit for unnamed statements, total_work_memory,"};
   CatalogCache catalog_cache;
+  PlanPools plan_pools;
   SessionRegistry sessions{environment.DrawRandom()};
 };
 
@@ -63,6 +64,7 @@ class SqlSession final : public Session {
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
         unnamed_statement_memory_(shared.options.total_work_memory_bytes, shared.unnamed_statement_quota),
+        planner_(state_, shared.plan_pools),
         registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {
     if (shared.options.defers_locks) settings_.SetStartupValue("hexad.defer_locks", "on");
   }
@@ -95,7 +97,7 @@ class SqlSession final : public Session {
     if (!name.empty()) CheckNewStatementName(name);
     auto statement = std::make_shared<SessionStatement>(retained_memory_, unnamed_statement_memory_);
     statement->syntax = std::move(syntax);
-    statement->parameter_types.assign(parameter_types.begin(), parameter_types.end());
+    statement->is_named = !name.empty();
     // Planning may wait for a table lock, so the tree is charged first.
     const size_t syntax_bytes = statement->syntax == nullptr ? 0 : statement->syntax->GetMemoryBytes();
     if (name.empty()) {
@@ -103,8 +105,11 @@ class SqlSession final : public Session {
     } else if (syntax_bytes > RetainedMemory::kExemptBytes) {
       statement->memory_share.SetBytes(syntax_bytes);
     }
-    if (statement->syntax != nullptr) {
-      preparer_.RunPreparationStep([&] { preparer_.PlanNewStatement(*statement); });
+    if (statement->syntax == nullptr) {
+      statement->SetSignature(std::make_shared<StatementSignature>(
+          StatementSignature{.parameter_types = {parameter_types.begin(), parameter_types.end()}}));
+    } else {
+      preparer_.RunPreparationStep([&] { preparer_.PlanNewStatement(*statement, parameter_types); });
       const Duration timeout = settings_.GetValues().statement_timeout;
       if (timeout != Duration::zero() && preparer_.GetPreparationDuration() >= timeout &&
           IsDataStatement(*statement->syntax)) {
@@ -148,7 +153,7 @@ class SqlSession final : public Session {
   void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) override {
     auto& session_statement = static_cast<SessionStatement&>(*statement);
     block_.CheckAccepts(session_statement.plan.get());
-    if (!session_statement.discarded_text.empty()) [[unlikely]] {
+    if (session_statement.syntax == nullptr && !session_statement.discarded_text.empty()) [[unlikely]] {
       session_statement.syntax = parser_.ParseQuery(session_statement.discarded_text).front();
       session_statement.discarded_text = std::string();
       session_statement.ChargeIfUnnamed();
@@ -180,7 +185,7 @@ class SqlSession final : public Session {
     preparer_.ResetStatementLimits();
     if (!deferred_.IsEmpty()) deferred_.AcquireLocks();
     preparer_.BeginDataStatement(statement);
-    portal.Open(statement.plan, /*has_source=*/root.select_stmt->n_from_clause > 0);
+    portal.Open(preparer_.LeasePlan(statement), /*has_source=*/root.select_stmt->n_from_clause > 0);
   }
 
   ExecutionResult Execute(Portal& portal, uint64_t row_limit) override {
@@ -188,16 +193,18 @@ class SqlSession final : public Session {
   }
 
   bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
-    const Plan* plan = static_cast<const SessionStatement&>(statement).plan.get();
-    if (plan == nullptr || plan->table == nullptr) return true;
-    return AnnounceKeys(*plan, parameters, block_.HasEngineTransaction(), context_, prefetch_key_);
+    const auto& session_statement = static_cast<const SessionStatement&>(statement);
+    if (session_statement.plan == nullptr || session_statement.plan->table == nullptr) return true;
+    const Plan* const plan = planner_.FindIdlePlan(session_statement);
+    return plan != nullptr && AnnounceKeys(*plan, parameters, block_.HasEngineTransaction(), context_, prefetch_key_);
   }
 
   void RequestReads(const PreparedStatement& statement, std::span<const Value> parameters) override {
-    Plan* const plan = static_cast<const SessionStatement&>(statement).plan.get();
-    if (plan == nullptr || plan->table == nullptr) return;
+    const auto& session_statement = static_cast<const SessionStatement&>(statement);
+    if (session_statement.plan == nullptr || session_statement.plan->table == nullptr) return;
+    Plan* const plan = planner_.FindIdlePlan(session_statement);
     context_.parameters = parameters;
-    Speculate(context_, [plan] { plan->RequestReads(); });
+    if (plan != nullptr) Speculate(context_, [plan] { plan->RequestReads(); });
   }
 
   engine::SpeculativeReader& GetSpeculativeReader() override { return context_.speculative_reader; }
@@ -334,12 +341,14 @@ class SqlSession final : public Session {
                                         context_.speculative_reader.ExpectsCacheMisses() &&
                                         pipeline_->LoadPages([&] { RequestReads(statement, portal.GetParameters()); });
     }
+    PlanLease lease = preparer_.LeasePlan(statement);
+    // The portal may release the lease before the tag is formatted.
+    const Plan& plan = *statement.plan;
     context_.parameters = portal.GetParameters();
-    Plan& plan = *statement.plan;
-    Outcome outcome = plan.Execute();
+    Outcome outcome = lease->Execute();
     foreign_keys_.FinishStatement();
     if (outcome.rows != nullptr) {
-      portal.SetRows(statement.plan, std::move(outcome.rows));
+      portal.SetRows(std::move(lease), std::move(outcome.rows));
       return SendRows(portal, plan, row_limit);
     }
     portal.EndExecution(SessionPortal::State::kFinished);
@@ -423,7 +432,8 @@ class SqlSession final : public Session {
                             [this](const ParsedStatement& syntax, QualifiedName name) {
                               return preparer_.LockNamedTable(syntax, name, engine::TreeLockMode::kRead);
                             }};
-  StatementPreparer preparer_{state_, retained_memory_,
+  StatementPlanner planner_;
+  StatementPreparer preparer_{state_, planner_, retained_memory_,
                               [this](const ParsedStatement& syntax) { PublishActivity(&syntax); }};
   DeferredStatements deferred_{context_, block_, preparer_};
   Pipeline* pipeline_ = nullptr;

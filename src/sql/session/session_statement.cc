@@ -1,6 +1,5 @@
 #include "sql/session/session_statement.h"
 
-#include "runtime/check.h"
 #include "sql/statements/planner.h"
 
 namespace hexad::sql {
@@ -9,25 +8,17 @@ namespace {
 constexpr size_t kMaxScratchBytes = size_t{4} << 20;
 constexpr size_t kMaxIdleUnnamedBytes = size_t{1} << 20;
 
-// Describes a statement as its plan did, until it is planned again.
-class DiscardedPlan final : public Plan {
- public:
-  explicit DiscardedPlan(const Plan& plan) : Plan(plan.statement_class, plan.tag, plan.has_row_count) {
-    returns_rows = plan.returns_rows;
-    is_lock_wait_forbidden = plan.is_lock_wait_forbidden;
-    is_discarded = true;
-  }
-
-  Outcome Execute() override {
-    HEXAD_CHECK(false, "a discarded plan for {} was executed", tag);
-    return {};
-  }
-};
-
-// A portal that is using the plan keeps it.
+// Leaves what describes the statement until it is planned again. A portal that is using the plan keeps it.
 void DiscardPlan(SessionStatement& statement) {
-  statement.plan = std::make_shared<DiscardedPlan>(*statement.plan);
-  statement.expression_bytes = statement.counted_scratch_bytes = 0;
+  statement.counted_scratch_bytes = 0;
+  // It may have joined a group since it was counted.
+  if (statement.group != nullptr) return;
+  const Plan& plan = *statement.plan;
+  auto description = std::make_shared<PlanDescription>(plan.statement_class, plan.tag, plan.has_row_count);
+  description->returns_rows = plan.returns_rows;
+  description->is_lock_wait_forbidden = plan.is_lock_wait_forbidden;
+  description->is_discarded = true;
+  statement.plan = std::move(description);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/session.h"
+#include "sql/session/plan_pool.h"
 #include "sql/session/retained_memory.h"
 #include "sql/session/unnamed_statement_memory.h"
 #include "sql/statements/plan.h"
@@ -22,6 +23,11 @@ struct SessionStatement final : PreparedStatement {
   [[nodiscard]] std::span<const ResultColumn> GetResultColumns() const override { return result_columns; }
   [[nodiscard]] Lsn GetCatalogLsn() const override { return catalog_lsn; }
 
+  void SetSignature(std::shared_ptr<const StatementSignature> new_signature) {
+    signature = std::move(new_signature);
+    parameter_types = signature->parameter_types;
+    result_columns = signature->result_columns;
+  }
   // An estimate for the syntax and the plan, before any execution.
   [[nodiscard]] size_t GetMemoryBytes() const;
   [[nodiscard]] bool IsTransactionExit() const {
@@ -29,32 +35,42 @@ struct SessionStatement final : PreparedStatement {
   }
   // Throws 53200.
   void ChargeIfUnnamed() {
-    if (memory_share.GetBytes() == 0) unnamed_share.SetBytes(GetMemoryBytes());
+    if (!is_named) unnamed_share.SetBytes(GetMemoryBytes());
   }
 
-  // Both are null for the empty query.
+  // Both are null for the empty query. With a group, `plan` is only a description, and each execution leases a plan.
   std::shared_ptr<const ParsedStatement> syntax;
   std::shared_ptr<Plan> plan;
+  // It is replaced by an equal one when the session has moved to another loop.
+  mutable std::shared_ptr<PlanGroup> group;
+  // What else than its tables the names in `plan` depend on.
+  CatalogStamp catalog_stamp;
+  // The session's catalog generation in which `plan->catalog` was last found to be current, or zero, and the change_lsn
+  // of the session's part then.
+  uint64_t checked_generation = 0;
+  Lsn checked_change_lsn;
+
+  // These stay the same when the statement is planned again. `signature` owns the elements of the first two.
+  std::span<const TypeId> parameter_types;
+  std::span<const ResultColumn> result_columns;
+  bool returns_rows = false;
+  // A parameter's type is an enum or names an object.
+  bool has_catalog_parameters = false;
+  bool is_named = false;
+  Lsn catalog_lsn;
+  std::shared_ptr<const StatementSignature> signature;
+
   // In which `plan` has read its literals.
   TimeZone time_zone;
-  // Unless it is empty, `syntax` has been discarded, and must be parsed again from this.
+  // Set while `syntax` has been discarded, and must be parsed again from this.
   std::string discarded_text;
-  // What executions of `plan` have left in its expressions, and how much StatementTrimmer has counted for it.
-  size_t expression_bytes = 0;
+  // How much of the scratch memory of `plan` StatementTrimmer has counted.
   size_t counted_scratch_bytes = 0;
   // Empty for the unnamed statement. `charged_plan_bytes` of it are for the plan, even while that is discarded.
   RetainedMemory::Share memory_share;
   size_t charged_plan_bytes = 0;
   // Empty for a named statement.
   UnnamedStatementMemory::Share unnamed_share;
-
-  // These stay the same when the statement is planned again.
-  std::vector<TypeId> parameter_types;
-  bool returns_rows = false;
-  std::vector<ResultColumn> result_columns;
-  // A parameter's type is an enum or names an object.
-  bool has_catalog_parameters = false;
-  Lsn catalog_lsn;
 };
 
 // A plan keeps its buffers for the next execution, and the unnamed statement outlives its transaction. This bounds
@@ -63,8 +79,10 @@ class StatementTrimmer {
  public:
   // Follows each execution, which has added `expression_bytes` of intermediate results. May discard any plan.
   void RecordExecution(const std::shared_ptr<SessionStatement>& statement, size_t expression_bytes) {
-    statement->expression_bytes += expression_bytes;
-    const size_t scratch_bytes = statement->expression_bytes + statement->plan->GetBufferBytes();
+    // PlanLease bounds a shared plan.
+    if (statement->group != nullptr) return;
+    statement->plan->expression_bytes += expression_bytes;
+    const size_t scratch_bytes = statement->plan->expression_bytes + statement->plan->GetBufferBytes();
     if (scratch_bytes > statement->counted_scratch_bytes + kUncountedBytes) CountScratch(statement, scratch_bytes);
   }
   void RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement);

@@ -12,9 +12,21 @@ engine::TreeLockMode GetTableLockMode(const Plan& plan) {
   return plan.statement_class == StatementClass::kRead ? engine::TreeLockMode::kRead : engine::TreeLockMode::kShared;
 }
 
+// An unnamed statement without parameters has its values in its text, so it seldom recurs.
+bool IsLikelyToRecur(const SessionStatement& statement) {
+  return statement.is_named || statement.syntax->GetQueryText().find("$1") != std::string_view::npos;
+}
+
+void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {
+  statement.plan = std::move(result.plan);
+  statement.group = std::move(result.group);
+  statement.catalog_stamp = result.catalog_stamp;
+  statement.checked_generation = 0;
+}
+
 }  // namespace
 
-void StatementPreparer::PlanNewStatement(SessionStatement& statement) {
+void StatementPreparer::PlanNewStatement(SessionStatement& statement, std::span<const TypeId> declared_types) {
   if (statement.syntax->GetRoot().node_case != HEXAD_AST_KIND(TRANSACTION_STMT)) block_.CheckNotFailed();
   std::shared_ptr<const Catalog> catalog;
   if (IsDataStatement(*statement.syntax)) {
@@ -22,12 +34,15 @@ void StatementPreparer::PlanNewStatement(SessionStatement& statement) {
     // What planning finds in an undurable catalog is held (I11), and a refusal must not wait behind it.
     if (IsRowWrite(*statement.syntax) && !IsCatalogDurable()) context_.transaction.CheckWriteAvailability();
   }
-  statement.plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
+  StatementPlanner::Result result =
+      planner_.FindOrCreatePlan(statement.syntax, declared_types, catalog, IsLikelyToRecur(statement));
+  if (result.group != nullptr) statement.syntax = result.group->statement->syntax;
+  statement.SetSignature(std::move(result.signature));
+  AssignPlan(statement, std::move(result));
   block_.CheckAccepts(statement.plan.get());
   statement.time_zone = context_.GetTimeZone();
   statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
   statement.returns_rows = statement.plan->returns_rows;
-  statement.result_columns = statement.plan->result_columns;
   statement.catalog_lsn = context_.transaction.GetObservedCatalogLsn();
 }
 
@@ -80,8 +95,14 @@ bool StatementPreparer::IsCatalogDurable() {
 }
 
 void StatementPreparer::PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
+  ReplacePlan(statement, planner_.FindOrCreatePlan(statement.syntax, statement.parameter_types, catalog,
+                                                   IsLikelyToRecur(statement)));
+  statement.time_zone = context_.GetTimeZone();
+}
+
+void StatementPreparer::ReplacePlan(SessionStatement& statement, StatementPlanner::Result result) {
   RecordProbe("sql.replan");
-  std::unique_ptr<Plan> plan = PlanStatement(state_, *statement.syntax, statement.parameter_types, catalog);
+  const Plan* const plan = result.plan.get();
   const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
     return left.name == right.name && left.type == right.type;
   };
@@ -95,19 +116,16 @@ void StatementPreparer::PlanStatementAgain(SessionStatement& statement, const st
     statement.memory_share.SetBytes(byte_count - statement.charged_plan_bytes + plan->memory_bytes);
     statement.charged_plan_bytes = plan->memory_bytes;
   }
-  statement.plan = std::move(plan);
-  statement.time_zone = context_.GetTimeZone();
+  AssignPlan(statement, std::move(result));
 }
 
-// The statement's literals keep their values, although the session's time zone may have changed.
-void StatementPreparer::RebuildDiscardedPlan(SessionStatement& statement) {
-  std::shared_ptr<const Catalog> catalog = BeginPlanning(*statement.syntax);
-  const Settings::State state = context_.settings.GetState();
-  auto values = std::make_shared<SettingValues>(*state.current);
-  values->time_zone = statement.time_zone;
-  context_.settings.RestoreState({std::move(values), state.after_commit});
-  const absl::Cleanup restore_settings = [&] { context_.settings.RestoreState(state); };
-  PlanStatementAgain(statement, catalog);
+PlanLease StatementPreparer::LeaseNewPlan(SessionStatement& statement) {
+  while (true) {
+    if (PlanLease lease = planner_.TryAddPlan(statement); lease.GetPlan() != nullptr) return lease;
+    context_.transaction.CheckForInterruptAfterWait();
+    BeginDataStatement(statement);
+    if (PlanLease lease = planner_.TryLeasePlan(statement); lease.GetPlan() != nullptr) return lease;
+  }
 }
 
 void StatementPreparer::RunPreparationStep(absl::FunctionRef<void()> step) {
@@ -135,15 +153,23 @@ void StatementPreparer::BeginEngineStatement(const Plan& plan) {
 
 // Returns false if the lock may need a wait, or if the plan is outdated. The catalog is checked after the lock is
 // taken, because until then the table can change.
-bool StatementPreparer::TryLockPlannedTable(const Plan& plan) {
-  return context_.transaction.TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan)) &&
-         plan.catalog->IsEquivalentTo(*context_.catalog.GetPart(plan.table->key)) && !plan.is_temporary &&
-         context_.catalog.IsCurrent(plan.catalog_stamp);
+bool StatementPreparer::TryLockPlannedTable(SessionStatement& statement) {
+  const Plan& plan = *statement.plan;
+  if (!context_.transaction.TryLockTree(plan.table->primary_key.tree, GetTableLockMode(plan))) return false;
+  if (const uint64_t generation = context_.catalog.GetGeneration(); generation != statement.checked_generation) {
+    const Catalog& part = *context_.catalog.GetPart(plan.table->key);
+    if (!plan.catalog->IsEquivalentTo(part)) return false;
+    statement.checked_generation = generation;
+    statement.checked_change_lsn = part.change_lsn;
+  } else if (statement.checked_change_lsn != Lsn()) {
+    context_.transaction.ObserveCatalogChange(statement.checked_change_lsn);
+  }
+  return !plan.is_temporary && context_.catalog.IsCurrent(statement.catalog_stamp);
 }
 
 void StatementPreparer::BeginDataStatement(SessionStatement& statement) {
   if (statement.plan->is_discarded) [[unlikely]] {
-    RebuildDiscardedPlan(statement);
+    ReplacePlan(statement, planner_.RebuildOwnPlan(statement, BeginPlanning(*statement.syntax)));
   }
   statement.ChargeIfUnnamed();
   BeginEngineStatement(*statement.plan);
@@ -152,7 +178,7 @@ void StatementPreparer::BeginDataStatement(SessionStatement& statement) {
     LockUsedTablesAndUpdatePlan(statement);
     if (statement.plan->table == nullptr) return;
   }
-  if (!TryLockPlannedTable(*statement.plan)) [[unlikely]] {
+  if (!TryLockPlannedTable(statement)) [[unlikely]] {
     LockTableAndUpdatePlan(statement);
     if (statement.plan->table == nullptr) return;
   }
@@ -174,7 +200,7 @@ void StatementPreparer::LockUsedTablesAndUpdatePlan(SessionStatement& statement)
     if (plan.table != nullptr) return;
     for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
     if (std::ranges::all_of(plan.table_uses, is_current) &&
-        (is_new_plan || (context_.catalog.IsCurrent(plan.catalog_stamp) && !plan.is_temporary)))
+        (is_new_plan || (context_.catalog.IsCurrent(statement.catalog_stamp) && !plan.is_temporary)))
       break;
     context_.transaction.CheckForInterruptAfterWait();
     PlanStatementAgain(statement, nullptr);
@@ -208,7 +234,7 @@ void StatementPreparer::LockTableAndUpdatePlan(SessionStatement& statement) {
   while (true) {
     const std::shared_ptr<const Catalog> catalog = context_.catalog.ResolveRelation(table_name);
     if (!statement.plan->catalog->IsEquivalentTo(*catalog) || statement.plan->is_temporary ||
-        !context_.catalog.IsCurrent(statement.plan->catalog_stamp)) {
+        !context_.catalog.IsCurrent(statement.catalog_stamp)) {
       PlanStatementAgain(statement, catalog);
     }
     if (statement.plan->table == nullptr) return;

@@ -5,8 +5,7 @@
 #include <memory>
 
 #include "absl/functional/function_ref.h"
-#include "sql/session/session_statement.h"
-#include "sql/statements/planner.h"
+#include "sql/session/statement_planner.h"
 
 namespace hexad::sql {
 
@@ -14,22 +13,31 @@ namespace hexad::sql {
 class StatementPreparer {
  public:
   // `report_wait` precedes each wait for a table lock.
-  StatementPreparer(const SessionState& state, RetainedMemory& memory,
+  StatementPreparer(const SessionState& state, StatementPlanner& planner, RetainedMemory& memory,
                     std::function<void(const ParsedStatement&)> report_wait)
       : state_(state),
         context_(state.context),
         block_(state.block),
+        planner_(planner),
         retained_memory_(memory),
         report_wait_(std::move(report_wait)) {}
 
   // Sets the plan and the description of `statement` from its syntax.
-  void PlanNewStatement(SessionStatement& statement);
+  void PlanNewStatement(SessionStatement& statement, std::span<const TypeId> declared_types);
   // Begins a statement in the engine, so that the catalog can be read.
   void BeginCatalogRead();
   // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
   std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax);
   // Begins a data statement that is about to be executed, locks its tables, and brings its plan up to date.
   void BeginDataStatement(SessionStatement& statement);
+  // Returns a plan to execute. For a data statement it follows BeginDataStatement, which it may repeat.
+  PlanLease LeasePlan(SessionStatement& statement) {
+    PlanLease lease = planner_.TryLeasePlan(statement);
+    if (lease.GetPlan() == nullptr) [[unlikely]] {
+      lease = LeaseNewPlan(statement);
+    }
+    return lease;
+  }
   // Begins a statement in the engine with the class and the lock timeout of `plan`.
   void BeginEngineStatement(const Plan& plan);
   [[nodiscard]] Duration GetLockTimeout(const Plan& plan) const;
@@ -50,8 +58,9 @@ class StatementPreparer {
   void WaitForTableLock(const ParsedStatement& syntax, engine::TreeId tree, engine::TreeLockMode mode);
   bool IsCatalogDurable();
   void PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog);
-  void RebuildDiscardedPlan(SessionStatement& statement);
-  bool TryLockPlannedTable(const Plan& plan);
+  void ReplacePlan(SessionStatement& statement, StatementPlanner::Result result);
+  PlanLease LeaseNewPlan(SessionStatement& statement);
+  bool TryLockPlannedTable(SessionStatement& statement);
   void LockUsedTablesAndUpdatePlan(SessionStatement& statement);
   void LockUsedTable(const SessionStatement& statement, const TableUse& use);
   void LockTableAndUpdatePlan(SessionStatement& statement);
@@ -60,6 +69,7 @@ class StatementPreparer {
   const SessionState& state_;
   ExecutionContext& context_;
   TransactionBlock& block_;
+  StatementPlanner& planner_;
   RetainedMemory& retained_memory_;
   const std::function<void(const ParsedStatement&)> report_wait_;
   Duration preparation_duration_{};

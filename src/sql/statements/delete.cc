@@ -1,6 +1,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "sql/access/table_scanner.h"
 #include "sql/access/table_writer.h"
+#include "sql/statements/planner.h"
 #include "sql/statements/write_plan.h"
 
 namespace hexad::sql {
@@ -13,7 +14,14 @@ class DeletePlan final : public WritePlan {
         writer_(target, context),
         scan_(target, std::move(request), context),
         scanner_(scan_, context, MakeChangeRequester()) {
+    is_shareable = true;
     independent_key_count = scan_.ReadsOneKey() && target.indexes.empty() ? 1 : 0;
+  }
+
+  void SetSession(const SessionState& session) override {
+    SetContext(session.context);
+    writer_.SetContext(session.context);
+    scanner_.SetContext(session.context);
   }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {

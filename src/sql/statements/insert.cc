@@ -5,6 +5,7 @@
 #include "sql/access/provisional_locks.h"
 #include "sql/access/table_writer.h"
 #include "sql/functions/registry.h"
+#include "sql/statements/planner.h"
 #include "sql/statements/write_plan.h"
 
 namespace hexad::sql {
@@ -89,6 +90,7 @@ class InsertPlan final : public WritePlan {
     can_defer_locks = values_.row_count == 1 && conflict.syntax == nullptr && !returns_rows &&
                       writer_.CanDeferLocks() && std::ranges::all_of(values_.values, IsRepeatable) &&
                       std::ranges::all_of(defaults_, IsRepeatable, &Assignment::value);
+    is_shareable = values_.source == nullptr;
     locks_referenced_keys = !target.foreign_keys.empty();
     has_bare_rows = returns_rows && conflict.syntax == nullptr && values_.source == nullptr &&
                     std::ranges::all_of(values_.values, ReadsNoStoredRow) &&
@@ -98,6 +100,11 @@ class InsertPlan final : public WritePlan {
         std::ranges::all_of(target.indexes, &Index::is_unique)) {
       independent_key_count = 1 + target.indexes.size();
     }
+  }
+
+  void SetSession(const SessionState& session) override {
+    SetContext(session.context);
+    writer_.SetContext(session.context);
   }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {

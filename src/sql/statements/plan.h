@@ -1,4 +1,4 @@
-// A statement that is ready to execute. A plan belongs to one session, so it keeps its scratch buffers.
+// A statement that is ready to execute. A plan serves one session at a time, so it keeps its scratch buffers.
 #pragma once
 
 #include <cstdint>
@@ -7,9 +7,12 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/check.h"
 #include "sql/expression/binder.h"
 
 namespace hexad::sql {
+
+struct SessionState;
 
 // The rows of one execution. It refers to its plan, and must be destroyed before its transaction ends. Its session's
 // fiber owns it.
@@ -62,17 +65,18 @@ struct InsertSource {
   std::function<bool()> read_row;
 };
 
-// Its session's fiber owns it.
+// The fiber of the session that is using it owns it.
 class Plan {
  public:
   Plan(StatementClass statement_class, std::string_view tag, bool has_row_count)
       : statement_class(statement_class), tag(tag), has_row_count(has_row_count) {}
-  Plan(const Plan&) = delete;
   Plan& operator=(const Plan&) = delete;
   virtual ~Plan() = default;
 
   // The session has begun the statement, and holds the shared lock of `table`.
   virtual Outcome Execute() = 0;
+  // For a plan with `is_shareable`, which no execution is using: makes `session` the one that it acts on.
+  virtual void SetSession(const SessionState& /*session*/) {}
   // For prefetching: the value of the index's column at `position` in the first row used, or null if unknown.
   [[nodiscard]] virtual const Expression* FindKeyExpression(const Index& /*index*/, size_t /*position*/) const {
     return nullptr;
@@ -104,16 +108,35 @@ class Plan {
   bool is_temporary = false;
   // It only describes the statement, which must be planned again.
   bool is_discarded = false;
+  // It depends on its session only through PlanKey and SetSession.
+  bool is_shareable = false;
   // An estimate, before any execution.
   size_t memory_bytes = 0;
+  // What executions have left in its expressions.
+  size_t expression_bytes = 0;
   // The stored table that the statement uses, if any.
   const Table* table = nullptr;
   // Owns `table`. If it is set, the plan is valid only while this is the session's part for that table.
   std::shared_ptr<const Catalog> catalog;
   // Replaces `table` and `catalog` in a plan of sql/executor.
   std::vector<TableUse> table_uses;
-  // What else the names in the statement depend on.
+  // What else the names in the statement depend on, for the session that made the plan.
   CatalogStamp catalog_stamp;
+
+ protected:
+  Plan(const Plan&) = default;
+};
+
+// The fields of a plan, without the means to execute it.
+class PlanDescription final : public Plan {
+ public:
+  using Plan::Plan;
+  explicit PlanDescription(const Plan& plan) : Plan(plan) {}
+
+  Outcome Execute() override {
+    HEXAD_CHECK(false, "the description of a plan for {} was executed", tag);
+    return {};
+  }
 };
 
 // A statement that needs no planning, and returns neither rows nor a count.

@@ -4,6 +4,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/catalog/system_views.h"
 #include "sql/executor/query_plan.h"
+#include "sql/statements/planner.h"
 #include "sql/statements/select_query.h"
 
 namespace hexad::sql {
@@ -40,11 +41,12 @@ class SelectPlan final : public Plan {
   SelectPlan(ExecutionContext& context, const Table& source, std::optional<Expression> filter, SelectQuery query,
              std::vector<ResultColumn> columns, std::span<const std::optional<size_t>> key_outputs = {})
       : Plan(query.locks_rows ? StatementClass::kLockingRead : StatementClass::kRead, "SELECT", /*has_row_count=*/true),
-        context_(context),
+        context_(&context),
         query_(std::move(query)) {
     returns_rows = true;
     result_columns = std::move(columns);
     if (source.generate_rows == nullptr) table = &source;
+    is_shareable = table != nullptr;
 
     ScanRequest request{.filter = std::move(filter),
                         .columns = ColumnSet(source.columns.size()),
@@ -73,11 +75,11 @@ class SelectPlan final : public Plan {
   }
 
   Outcome Execute() override {
-    if (query_.scans.size() > 1 && !context_.has_loaded_first_pages &&
-        context_.speculative_reader.ExpectsCacheMisses()) {
-      LoadRequestedPages(context_, [this] { RequestReads(); });
+    if (query_.scans.size() > 1 && !context_->has_loaded_first_pages &&
+        context_->speculative_reader.ExpectsCacheMisses()) {
+      LoadRequestedPages(*context_, [this] { RequestReads(); });
     }
-    return {.rows = OpenSelectStream(query_, result_columns, context_)};
+    return {.rows = OpenSelectStream(query_, result_columns, *context_)};
   }
 
   void RequestReads() override {
@@ -86,10 +88,10 @@ class SelectPlan final : public Plan {
     }
     if (requesting_scanners_.empty()) {
       requesting_scanners_.reserve(query_.scans.size());
-      for (const ScanPlan& scan : query_.scans) requesting_scanners_.emplace_back(scan, context_);
+      for (const ScanPlan& scan : query_.scans) requesting_scanners_.emplace_back(scan, *context_);
     }
     const std::optional<uint64_t> row_limit =
-        GetScannedRowLimit(query_, EvaluateRowWindow(query_.offset, query_.limit, context_));
+        GetScannedRowLimit(query_, EvaluateRowWindow(query_.offset, query_.limit, *context_));
     for (TableScanner& scanner : requesting_scanners_) scanner.RequestReads(row_limit);
   }
 
@@ -99,12 +101,18 @@ class SelectPlan final : public Plan {
     return byte_count;
   }
 
+  void SetSession(const SessionState& session) override {
+    context_ = &session.context;
+    if (query_.spare_scanner != nullptr) query_.spare_scanner->SetContext(session.context);
+    for (TableScanner& scanner : requesting_scanners_) scanner.SetContext(session.context);
+  }
+
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {
     return query_.scans.front().FindKeyExpression(index, position);
   }
 
  private:
-  ExecutionContext& context_;
+  ExecutionContext* context_;
   SelectQuery query_;
   // For RequestReads, one for each scan.
   std::vector<TableScanner> requesting_scanners_;

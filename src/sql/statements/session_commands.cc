@@ -11,20 +11,6 @@ std::unique_ptr<Plan> MakeCommand(std::string_view tag, std::function<void()> ru
   return std::make_unique<CommandPlan>(StatementClass::kSession, tag, std::move(run));
 }
 
-class CommitPlan final : public Plan {
- public:
-  CommitPlan(TransactionBlock& block, bool is_chained)
-      : Plan(StatementClass::kTransactionExit, "COMMIT", /*has_row_count=*/false),
-        block_(block),
-        is_chained_(is_chained) {}
-
-  Outcome Execute() override { return {.tag = block_.Commit(is_chained_) ? "COMMIT" : "ROLLBACK"}; }
-
- private:
-  TransactionBlock& block_;
-  bool is_chained_;
-};
-
 class ShowPlan final : public Plan {
  public:
   ShowPlan(ExecutionContext& context, std::string_view name)
@@ -77,6 +63,47 @@ void SetTransactionModes(const SessionState& session, ast::List modes, std::stri
   }
 }
 
+class TransactionControlPlan final : public Plan {
+ public:
+  TransactionControlPlan(StatementClass statement_class, std::string_view tag, const SessionState& session,
+                         const ast::TransactionControl& statement)
+      : Plan(statement_class, tag, /*has_row_count=*/false), session_(&session), statement_(statement) {
+    is_shareable = true;
+  }
+
+  void SetSession(const SessionState& session) override { session_ = &session; }
+
+  Outcome Execute() override {
+    TransactionBlock& block = session_->block;
+    const bool is_chained = statement_.chain != 0;
+    switch (statement_.kind) {
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+        return {.tag = block.Commit(is_chained) ? "COMMIT" : "ROLLBACK"};
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+        block.Rollback(is_chained);
+        break;
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+        block.CreateSavepoint(statement_.savepoint_name);
+        break;
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+        block.ReleaseSavepoint(statement_.savepoint_name);
+        break;
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+        block.RollbackToSavepoint(statement_.savepoint_name);
+        break;
+      default:
+        // BEGIN or START. The modes come first, so that a refused one leaves no block open.
+        SetTransactionModes(*session_, HEXAD_AST_LIST(statement_, options), "", /*is_local=*/true);
+        block.Begin();
+    }
+    return {};
+  }
+
+ private:
+  const SessionState* session_;
+  const ast::TransactionControl& statement_;
+};
+
 void CheckTransactionModesSupported(ast::List modes) {
   for (const ast::Node* node : modes) {
     const std::string_view name = node->def_elem->defname;
@@ -124,31 +151,23 @@ void CheckSettingsSupported(const SessionState& session, const ParsedStatement& 
 }
 
 std::unique_ptr<Plan> PlanTransactionControl(const SessionState& session, const ast::TransactionControl& statement) {
-  TransactionBlock& block = session.block;
-  const bool is_chained = statement.chain != 0;
-  const std::string_view name = statement.savepoint_name;
-  const auto begin = [session, &statement] {
-    // First, so that a refused mode leaves no block open.
-    SetTransactionModes(session, HEXAD_AST_LIST(statement, options), "", /*is_local=*/true);
-    session.block.Begin();
+  const auto make_plan = [&](StatementClass statement_class, std::string_view tag) {
+    return std::make_unique<TransactionControlPlan>(statement_class, tag, session, statement);
   };
   switch (statement.kind) {
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
-      return MakeCommand("BEGIN", begin);
+      return make_plan(StatementClass::kSession, "BEGIN");
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
-      return MakeCommand("START TRANSACTION", begin);
+      return make_plan(StatementClass::kSession, "START TRANSACTION");
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
-      return std::make_unique<CommitPlan>(block, is_chained);
+      return make_plan(StatementClass::kTransactionExit, "COMMIT");
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
-      return std::make_unique<CommandPlan>(StatementClass::kTransactionExit, "ROLLBACK",
-                                           [&block, is_chained] { block.Rollback(is_chained); });
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
-      return MakeCommand("SAVEPOINT", [&block, name] { block.CreateSavepoint(name); });
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
-      return MakeCommand("RELEASE", [&block, name] { block.ReleaseSavepoint(name); });
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
-      return std::make_unique<CommandPlan>(StatementClass::kTransactionExit, "ROLLBACK",
-                                           [&block, name] { block.RollbackToSavepoint(name); });
+      return make_plan(StatementClass::kTransactionExit, "ROLLBACK");
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+      return make_plan(StatementClass::kSession, "SAVEPOINT");
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+      return make_plan(StatementClass::kSession, "RELEASE");
     default:
       RejectFeature("two-phase commit");
   }

@@ -1,6 +1,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "sql/access/table_scanner.h"
 #include "sql/access/table_writer.h"
+#include "sql/statements/planner.h"
 #include "sql/statements/write_plan.h"
 
 namespace hexad::sql {
@@ -17,10 +18,17 @@ class UpdatePlan final : public WritePlan {
               context),
         scanner_(scan_, context, MakeChangeRequester()),
         moves_scanned_entries_(writer_.CanChangeEntries(*scan_.path.index)) {
+    is_shareable = true;
     const bool has_one_key = scan_.ReadsOneKey();
     independent_key_count = has_one_key && !writer_.CanChangeOtherKeys() ? 1 : 0;
     can_defer_locks = has_one_key && !returns_rows && writer_.CanDeferLocks() && scan_.filter &&
                       !CallsVolatileFunction(*scan_.filter);
+  }
+
+  void SetSession(const SessionState& session) override {
+    SetContext(session.context);
+    writer_.SetContext(session.context);
+    scanner_.SetContext(session.context);
   }
 
   [[nodiscard]] const Expression* FindKeyExpression(const Index& index, size_t position) const override {

@@ -9,7 +9,7 @@ namespace hexad::sql {
 
 WritePlan::WritePlan(std::string_view tag, ExecutionContext& context, const Table& target, OutputList returning)
     : Plan(StatementClass::kWrite, tag, /*has_row_count=*/true),
-      context_(context),
+      context_(&context),
       returning_(std::move(returning.expressions)),
       returned_row_(returning_.size()) {
   table = &target;
@@ -20,7 +20,7 @@ WritePlan::WritePlan(std::string_view tag, ExecutionContext& context, const Tabl
 
 Outcome WritePlan::Execute() {
   row_count_ = 0;
-  if (returns_rows) returned_rows_ = std::make_unique<RowBuffer>(result_columns, context_, "RETURNING");
+  if (returns_rows) returned_rows_ = std::make_unique<RowBuffer>(result_columns, *context_, "RETURNING");
   // A prepared statement that has failed must not keep its rows, or their share of the work memory.
   const absl::Cleanup discard_rows = [this] { returned_rows_.reset(); };
   WriteRows();
@@ -28,9 +28,9 @@ Outcome WritePlan::Execute() {
 }
 
 void WritePlan::OnRowWritten(std::span<const Value> row) {
-  if (row_count_++ > 0) context_.transaction.CheckForInterrupt();
+  if (row_count_++ > 0) context_->transaction.CheckForInterrupt();
   if (!returns_rows) return;
-  ProjectRow(returning_, row, context_, returned_row_);
+  ProjectRow(returning_, row, *context_, returned_row_);
   returned_rows_->AddRow(returned_row_);
 }
 

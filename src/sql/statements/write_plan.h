@@ -23,13 +23,14 @@ class WritePlan : public Plan {
   virtual void WriteRows() = 0;
   void OnRowWritten(std::span<const Value> row);
 
-  [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
+  [[nodiscard]] ExecutionContext& GetContext() const { return *context_; }
+  void SetContext(ExecutionContext& context) { context_ = &context; }
   [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
   [[nodiscard]] std::span<const Expression> GetReturningList() const { return returning_; }
   [[nodiscard]] size_t GetReturnedRowBytes() const { return GetAllocatedStringBytes(returned_row_); }
 
  private:
-  ExecutionContext& context_;
+  ExecutionContext* context_;
   std::vector<Expression> returning_;
   uint64_t row_count_ = 0;
   std::unique_ptr<RowBuffer> returned_rows_;

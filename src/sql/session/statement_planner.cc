@@ -1,0 +1,107 @@
+#include "sql/session/statement_planner.h"
+
+#include "absl/cleanup/cleanup.h"
+#include "runtime/probe.h"
+
+namespace hexad::sql {
+
+PlanPool& StatementPlanner::GetPool() {
+  if (pool_ == nullptr || pool_loop_ != EventLoop::GetCurrent()) {
+    pool_loop_ = EventLoop::GetCurrent();
+    pool_ = &pools_.GetPool(pool_loop_);
+  }
+  return *pool_;
+}
+
+std::optional<PlanKey> StatementPlanner::MakeKey(const ParsedStatement& syntax, std::span<const TypeId> declared_types,
+                                                 const Catalog* catalog) {
+  const ExecutionContext& context = state_.context;
+  if (!syntax.IsWholeQuery() || syntax.GetMemoryBytes() > PlanPool::kMaxStatementBytes) return std::nullopt;
+  PlanKey key{.text = syntax.GetQueryText(), .declared_types = declared_types};
+  if (syntax.GetRoot().node_case == HEXAD_AST_KIND(TRANSACTION_STMT)) return key;
+  if (catalog == nullptr || context.catalog.HasOwnChanges() || context.max_usable_index_count != SIZE_MAX) {
+    return std::nullopt;
+  }
+  const SettingValues& settings = context.settings.GetValues();
+  key.catalog = catalog;
+  key.time_zone = settings.time_zone;
+  key.interval_style = settings.interval_style;
+  key.search_path = *settings.search_path;
+  key.user = context.session_options.user;
+  return key;
+}
+
+bool StatementPlanner::IsCurrentPart(const Catalog* catalog) {
+  return catalog == nullptr || state_.context.catalog.GetPart(catalog->key).get() == catalog;
+}
+
+StatementPlanner::Result StatementPlanner::FindOrCreatePlan(const std::shared_ptr<const ParsedStatement>& syntax,
+                                                            std::span<const TypeId> declared_types,
+                                                            const std::shared_ptr<const Catalog>& catalog,
+                                                            bool may_share) {
+  const std::optional<PlanKey> key = may_share ? MakeKey(*syntax, declared_types, catalog.get()) : std::nullopt;
+  if (std::shared_ptr<PlanGroup> group = key ? GetPool().JoinGroup(*key) : nullptr) {
+    const SharedStatement& shared = *group->statement;
+    const CatalogStamp stamp = state_.context.catalog.RepeatLookups(shared.description->catalog_stamp);
+    // Last, because any lookup can find a new version.
+    if (IsCurrentPart(catalog.get())) {
+      RecordProbe("sql.plan_shared");
+      return {shared.description, std::move(group), shared.signature, stamp};
+    }
+  }
+
+  auto signature = std::make_shared<StatementSignature>();
+  signature->parameter_types.assign(declared_types.begin(), declared_types.end());
+  std::shared_ptr<Plan> plan = PlanStatement(state_, *syntax, signature->parameter_types, catalog);
+  signature->result_columns = plan->result_columns;
+  const CatalogStamp stamp = plan->catalog_stamp;
+  if (!key || !plan->is_shareable || plan->catalog != catalog ||
+      PlanPool::EstimateBytes(*syntax, *plan) > PlanPool::kMaxStatementBytes || !IsCurrentPart(catalog.get())) {
+    return {std::move(plan), nullptr, std::move(signature), stamp};
+  }
+  const auto shared = std::make_shared<const SharedStatement>(*key, syntax, *plan, std::move(signature));
+  std::shared_ptr<PlanGroup> group = GetPool().JoinOrAddGroup(shared);
+  // Another session may have added the group while this one was planning. A plan refers to its own syntax.
+  if (group->statement == shared) group->idle_plans.push_back(std::move(plan));
+  return {shared->description, std::move(group), shared->signature, stamp};
+}
+
+void StatementPlanner::RunWithFormats(const TimeZone& time_zone, IntervalStyle interval_style,
+                                      absl::FunctionRef<void()> plan_statement) {
+  Settings& settings = state_.context.settings;
+  if (settings.GetValues().time_zone == time_zone && settings.GetValues().interval_style == interval_style) {
+    return plan_statement();
+  }
+  const Settings::State state = settings.GetState();
+  auto values = std::make_shared<SettingValues>(*state.current);
+  values->time_zone = time_zone;
+  values->interval_style = interval_style;
+  settings.RestoreState({std::move(values), state.after_commit});
+  const absl::Cleanup restore_settings = [&] { settings.RestoreState(state); };
+  plan_statement();
+}
+
+StatementPlanner::Result StatementPlanner::RebuildOwnPlan(const SessionStatement& statement,
+                                                          const std::shared_ptr<const Catalog>& catalog) {
+  Result result;
+  RunWithFormats(statement.time_zone, state_.context.settings.GetValues().interval_style, [&] {
+    result = FindOrCreatePlan(statement.syntax, statement.GetParameterTypes(), catalog, /*may_share=*/false);
+  });
+  return result;
+}
+
+PlanLease StatementPlanner::TryAddPlan(const SessionStatement& statement) {
+  RecordProbe("sql.shared_plan_added");
+  const SharedStatement& shared = *statement.group->statement;
+  std::vector<TypeId> parameter_types(shared.GetKey().declared_types.begin(), shared.GetKey().declared_types.end());
+  std::shared_ptr<Plan> plan;
+  RunWithFormats(shared.GetKey().time_zone, shared.GetKey().interval_style,
+                 [&] { plan = PlanStatement(state_, *shared.syntax, parameter_types, shared.description->catalog); });
+  if (!state_.context.catalog.IsCurrent(statement.catalog_stamp)) return {};
+  if (plan->table != shared.description->table) {
+    throw Error(sql_state::kInternalError, "a current {} statement was planned for another table", plan->tag);
+  }
+  return {std::move(plan), *statement.group, state_.context};
+}
+
+}  // namespace hexad::sql

@@ -1,0 +1,210 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "runtime/fiber.h"
+#include "runtime/probe.h"
+#include "unit/sql/sql_fixture.h"
+
+namespace hexad::sql {
+namespace {
+
+std::map<std::string, int> probe_counts;
+
+int CountSharedStatements() { return probe_counts["sql.plan_shared"]; }
+int CountAddedPlans() { return probe_counts["sql.shared_plan_added"]; }
+
+void RunAndCountProbes(const std::function<void(TestServer&)>& body) {
+  RunWithServer([&](TestServer& server) {
+    probe_counts.clear();
+    probe_observer = [](const char* name) { ++probe_counts[name]; };
+    body(server);
+  });
+}
+
+// Executes `statement` and commits, unless a transaction block is open.
+template <typename Statement>
+std::string RunStatement(TestClient& client, const Statement& statement, std::vector<Value> parameters) {
+  std::string response = client.Execute(*client.Bind(statement, std::move(parameters)));
+  client.GetSession().CommitImplicitTransaction();
+  return response;
+}
+
+std::string PrepareAndRun(TestClient& client, std::string_view text, std::vector<Value> parameters) {
+  return RunStatement(client, client.Prepare(text), std::move(parameters));
+}
+
+TEST(SharedPlanTest, OnePlanActsOnEachSessionsOwnTransaction) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    CreateNumberedTable(first, 4);
+    first.Query("CREATE INDEX ON t ((k + 1)) WHERE id > 0");
+    first.Query("BEGIN");
+    second.Query("BEGIN");
+    for (const auto& [client, id] : {std::pair(&first, int64_t{1}), std::pair(&second, int64_t{2})}) {
+      EXPECT_EQ(PrepareAndRun(*client, "UPDATE t SET k = 0 WHERE id = $1", {id}), "UPDATE 1");
+      EXPECT_EQ(PrepareAndRun(*client, "DELETE FROM t WHERE id = $1 + 2", {id}), "DELETE 1");
+      EXPECT_EQ(PrepareAndRun(*client, "INSERT INTO t VALUES ($1 + 4, 0)", {id}), "INSERT 0 1");
+      EXPECT_EQ(PrepareAndRun(*client, "SELECT id FROM t WHERE k = $1", {int64_t{0}}),
+                fmt::format("{};{}", id, id + 4));
+    }
+    EXPECT_EQ(CountSharedStatements(), 4);
+    EXPECT_EQ(CountAddedPlans(), 0);
+    first.Query("ROLLBACK");
+    second.Query("COMMIT");
+    EXPECT_EQ(first.Query("SELECT id, k FROM t"), "1,-1;2,0;3,-3;6,0");
+  });
+}
+
+TEST(SharedPlanTest, PlanOutlivesTheSessionThatMadeIt) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 2);
+    for (int64_t id = 1; id <= 2; ++id) {
+      const auto temporary_client = std::make_unique<TestClient>(server);
+      EXPECT_EQ(PrepareAndRun(*temporary_client, "SELECT k FROM t WHERE id = $1", {id}), std::to_string(-id));
+    }
+    EXPECT_EQ(CountSharedStatements(), 1);
+  });
+}
+
+TEST(SharedPlanTest, SuspendedPortalsAndLockWaitsKeepTheirOwnPlans) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    CreateNumberedTable(first, 3);
+    constexpr std::string_view kSelect = "SELECT id * $1 FROM t";
+    auto first_portal = first.Bind(first.Prepare(kSelect), {int64_t{10}});
+    EXPECT_EQ(first.Execute(*first_portal, 1), "10...");
+    EXPECT_EQ(PrepareAndRun(second, kSelect, {int64_t{100}}), "100;200;300");
+    EXPECT_EQ(CountAddedPlans(), 1);
+    EXPECT_EQ(first.Execute(*first_portal), "20;30");
+    first.GetSession().CommitImplicitTransaction();
+
+    constexpr std::string_view kUpdate = "UPDATE t SET k = k * $2 WHERE id = $1";
+    first.Query("BEGIN; UPDATE t SET k = 7 WHERE id = 1");
+    std::string response;
+    Spawn([&] { response = PrepareAndRun(second, kUpdate, {int64_t{1}, int64_t{2}}); });
+    Sleep(100ms);
+    EXPECT_EQ(response, "");
+    EXPECT_EQ(PrepareAndRun(first, kUpdate, {int64_t{3}, int64_t{5}}), "UPDATE 1");
+    first.Query("COMMIT");
+    Sleep(100ms);
+    EXPECT_EQ(response, "UPDATE 1");
+    EXPECT_EQ(CountAddedPlans(), 2);
+    EXPECT_EQ(first.Query("SELECT k FROM t"), "14;-2;-15");
+  });
+}
+
+TEST(SharedPlanTest, LiteralsKeepTheTimeZoneInWhichTheyWerePrepared) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    CreateNumberedTable(first, 2);
+    constexpr std::string_view kSelect =
+        "SELECT '2024-01-01 00:00'::timestamptz = '2024-01-01 00:00+00' FROM t WHERE id >= $1";
+    const auto statement = first.Prepare(kSelect);
+    first.Query("SET TimeZone = 'Asia/Tokyo'");
+    second.Query("SET TimeZone = 'Asia/Tokyo'");
+    EXPECT_EQ(PrepareAndRun(second, kSelect, {int64_t{2}}), "f");
+    // The second portal needs another plan.
+    const auto portal = first.Bind(statement, {int64_t{1}}, /*is_named=*/true);
+    EXPECT_EQ(first.Execute(*portal, 1), "t...");
+    EXPECT_EQ(RunStatement(first, statement, {int64_t{2}}), "t");
+    EXPECT_EQ(CountSharedStatements(), 0);
+    EXPECT_EQ(CountAddedPlans(), 1);
+  });
+}
+
+TEST(SharedPlanTest, NamesFollowEachSessionsSearchPathAndUser) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    TestClient other_user(server, {.user = "other", .database = "test"});
+    first.Query(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE SCHEMA other;"
+        "CREATE TYPE public.color AS ENUM ('red', 'blue'); CREATE TYPE other.color AS ENUM ('blue', 'red')");
+    constexpr std::string_view kSelect = "SELECT 'red'::color < 'blue' FROM public.t WHERE id = $1";
+    EXPECT_EQ(PrepareAndRun(first, kSelect, {int64_t{1}}), "t");
+    EXPECT_EQ(PrepareAndRun(other_user, kSelect, {int64_t{1}}), "f");
+    const auto statement = second.Prepare(kSelect);
+    EXPECT_EQ(CountSharedStatements(), 1);
+    EXPECT_EQ(RunStatement(second, statement, {int64_t{1}}), "t");
+    second.Query("SET search_path = other");
+    EXPECT_EQ(RunStatement(second, statement, {int64_t{1}}), "f");
+    EXPECT_EQ(PrepareAndRun(first, kSelect, {int64_t{1}}), "t");
+  });
+}
+
+TEST(SharedPlanTest, SchemaChangesReachEverySessionOnlyOnceCommitted) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    first.Query(
+        "CREATE TYPE color AS ENUM ('red'); CREATE TABLE t (id int PRIMARY KEY, k int DEFAULT 1);"
+        "INSERT INTO t VALUES (0)");
+    constexpr std::string_view kInsert = "INSERT INTO t VALUES ($1) RETURNING k";
+    constexpr std::string_view kSelect = "SELECT 'red'::color::text FROM t WHERE id = $1";
+    EXPECT_EQ(PrepareAndRun(first, kInsert, {int64_t{1}}), "1");
+    EXPECT_EQ(PrepareAndRun(first, kSelect, {int64_t{0}}), "red");
+    const auto insert = second.Prepare(kInsert);
+    const auto select = second.Prepare(kSelect);
+    second.GetSession().CommitImplicitTransaction();
+    EXPECT_EQ(CountSharedStatements(), 2);
+
+    first.Query("BEGIN; ALTER TABLE t ALTER k SET DEFAULT 2");
+    EXPECT_EQ(PrepareAndRun(first, kInsert, {int64_t{2}}), "2");
+    first.Query("ROLLBACK");
+    EXPECT_EQ(RunStatement(second, insert, {int64_t{2}}), "1");
+    first.Query("ALTER TABLE t ALTER k SET DEFAULT 3");
+    EXPECT_EQ(RunStatement(second, insert, {int64_t{3}}), "3");
+    first.Query("DROP TYPE color; CREATE TYPE color AS ENUM ('blue')");
+    EXPECT_EQ(RunStatement(second, select, {int64_t{0}}), "22P02");
+  });
+}
+
+TEST(SharedPlanTest, StatementsOfOneQueryStringAreNotConfused) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    EXPECT_EQ(client.Query("SELECT '$1' FROM t; SELECT k FROM t"), "-1");
+    client.Query("PREPARE by_id AS SELECT id FROM t WHERE id = $1; PREPARE by_k AS SELECT k FROM t WHERE k = $1");
+    EXPECT_EQ(client.Query("EXECUTE by_k(-1)"), "-1");
+  });
+}
+
+TEST(SharedPlanTest, StatementFollowsItsSessionToAnotherLoop) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    const auto statement = client.Prepare("SELECT k FROM t WHERE id = $1");
+    EXPECT_EQ(RunStatement(client, statement, {int64_t{1}}), "-1");
+    RunOnLoop(server.environment.CreateEventLoop("other"),
+              [&] { EXPECT_EQ(RunStatement(client, statement, {int64_t{1}}), "-1"); });
+    EXPECT_EQ(RunStatement(client, statement, {int64_t{1}}), "-1");
+    EXPECT_EQ(CountAddedPlans(), 1);
+  });
+}
+
+TEST(SharedPlanTest, UnusedGroupsAreRemovedAndUsedOnesKept) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient client(server);
+    TestClient other_client(server);
+    CreateNumberedTable(client, 2);
+    const auto make_text = [](int number) { return fmt::format("SELECT {} FROM t WHERE id = $1", number); };
+    const auto kept_statement = client.Prepare(make_text(0));
+    for (int number = 1; probe_counts["sql.plan_groups_removed"] == 0; ++number) {
+      ASSERT_LT(number, 10'000);
+      Session& session = client.GetSession();
+      session.Prepare("", session.Parse(make_text(number)).at(0), {});
+    }
+    EXPECT_EQ(PrepareAndRun(other_client, make_text(1), {int64_t{1}}), "1");
+    EXPECT_EQ(CountSharedStatements(), 0);
+    EXPECT_EQ(PrepareAndRun(other_client, make_text(0), {int64_t{1}}), "0");
+    EXPECT_EQ(CountSharedStatements(), 1);
+  });
+}
+
+}  // namespace
+}  // namespace hexad::sql
