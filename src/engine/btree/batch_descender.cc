@@ -13,7 +13,7 @@ namespace {
 
 using State = Descent::State;
 
-constexpr size_t kHeadBytes = Descent::kKeyPaddingBytes;
+constexpr size_t kHeadBytes = 16;
 // Covers the levels of any tree, and a few attempts at a latched node. A replica's pages may be at different log
 // positions, so their pointers can form a cycle.
 constexpr size_t kMaxRoundCount = 24;
@@ -53,15 +53,27 @@ bool IsParentUnchanged(const Descent& descent) {
 
 }  // namespace
 
-// 16 bytes must be readable at the start of `padded_key`.
-BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view padded_key) {
-  const char* const bytes = padded_key.data();
-  const KeyHead head = KeyHead{LoadOrderedWord(bytes)} << 64 | LoadOrderedWord(bytes + sizeof(uint64_t));
-  return head & kHeadMasks[std::min(padded_key.size(), kHeadBytes)];
+BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view key) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  const size_t size = std::min(key.size(), kHeadBytes);
+  if (size >= kWordBytes) {
+    return KeyHead{LoadOrderedWord(key.data())} << 64 | KeyHead{LoadOrderedWord(&key[size - kWordBytes])}
+                                                            << 8 * (kHeadBytes - size);
+  }
+  uint64_t word = 0;
+  for (size_t index = 0; index < size; ++index) {
+    word |= uint64_t{static_cast<uint8_t>(key[index])} << 8 * (kWordBytes - 1 - index);
+  }
+  return KeyHead{word} << 64;
+}
+
+BatchDescender::KeyHead BatchDescender::LoadPaddedHead(std::string_view key) {
+  const KeyHead head = KeyHead{LoadOrderedWord(key.data())} << 64 | LoadOrderedWord(key.data() + sizeof(uint64_t));
+  return head & kHeadMasks[std::min(key.size(), kHeadBytes)];
 }
 
 BatchDescender::KeyHead BatchDescender::LoadCellHead(const Page& node, size_t index) {
-  return LoadHead(GetUncheckedKey(GetCellAddress(node, index)));
+  return LoadPaddedHead(GetUncheckedKey(GetCellAddress(node, index)));
 }
 
 void BatchDescender::AddDescent(Descent& descent) {
@@ -177,7 +189,7 @@ void BatchDescender::SetPivot(Search& search, int32_t pivot) {
 template <bool kIsPredicted>
 void BatchDescender::NarrowRange(Search& search) {
   const std::string_view pivot_key = GetUncheckedKey(search.pivot_cell);
-  const KeyHead pivot_head = LoadHead(pivot_key);
+  const KeyHead pivot_head = LoadPaddedHead(pivot_key);
   const int32_t pivot = search.pivot;
   // All ones if the pivot is less than the key. A compiler would turn a conditional expression into a branch.
   int32_t less_mask = -static_cast<int32_t>(pivot_head < search.head);

@@ -18,9 +18,7 @@ namespace hexad::engine {
 struct Descent {
   enum class State : uint8_t { kRunning, kMissing, kFinished };
 
-  static constexpr size_t kKeyPaddingBytes = 16;
-
-  // At most kMaxKeyBytes, and followed by kKeyPaddingBytes of readable memory.
+  // At most kMaxKeyBytes.
   std::string_view key;
   // The next node. In the state kMissing it has to be loaded, after which the descent can run again.
   PageId page_id;
@@ -73,7 +71,9 @@ class BatchDescender {
     bool is_rightmost = true;
   };
 
-  static KeyHead LoadHead(std::string_view padded_key);
+  static KeyHead LoadHead(std::string_view key);
+  // Reads 16 bytes whatever the key's size.
+  static KeyHead LoadPaddedHead(std::string_view key);
   static KeyHead LoadCellHead(const Page& node, size_t index);
 
   static void PrefetchNode(BufferPool& pool, Search& search);

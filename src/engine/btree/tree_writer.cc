@@ -13,6 +13,9 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kSearchesPerYield = 1024;
+// A descent that is alone is faster with latches, since that search prefetches more.
+constexpr size_t kMinBatchDescentCount = 2;
+constexpr size_t kMaxBatchDescentCount = 32;
 constexpr size_t kRefreshesPerYield = 2048;
 constexpr size_t kMinLargeCommitLeafCount = 256;
 constexpr size_t kMaxInsertionSortCount = 24;
@@ -131,9 +134,11 @@ void TreeWriter::CollectMetrics(MetricSink& sink) {
 
 void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
   const CallContext& context = loader.GetContext();
+  size_t batch_end = 0;
   size_t prefetch_end = 0;
   size_t search_count = 0;
-  // The distinct leaves that this call has searched for. The writes are sorted, so those of a leaf are adjacent.
+  // The distinct leaves that this call has searched for one by one. The writes are sorted, so those of a leaf are
+  // adjacent.
   size_t leaf_count = 0;
   PageId previous_leaf_id = kReservedPage;
   // Held from the first miss on. Without it, commits whose leaves were evicted would evict each other's again.
@@ -142,10 +147,17 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     TreeWrite& write = writes[index];
     if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
     if (write.hint.IsValid() && !loader.IsPinning()) continue;
-    if (++search_count % kSearchesPerYield == 0) {
+    if (search_count >= kSearchesPerYield) {
+      search_count = 0;
       Yield();
       ThrowIfCancelled(context);
     }
+    if (!reservation && !loader.IsPinning() && index >= batch_end) {
+      batch_end = index + LocateCachedLeaves(writes.subspan(index), context.loop);
+      search_count += kMaxBatchDescentCount;
+      if (write.hint.IsValid()) continue;
+    }
+    ++search_count;
     const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
     if (!reservation && search.outcome == NodeSearch::Outcome::kMissing) {
       pool_.ReserveLoads({std::min(writes.size() - index, pool_.GetReadAheadCount())}, context, reservation,
@@ -170,6 +182,24 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     write.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), write.key));
     if (std::exchange(previous_leaf_id, leaf.GetFrame().GetPageId()) != leaf.GetFrame().GetPageId()) ++leaf_count;
   }
+}
+
+size_t TreeWriter::LocateCachedLeaves(std::span<TreeWrite> writes, LoopIndex loop) {
+  std::vector<Descent>& descents = states_[loop].descents;
+  descents.clear();
+  std::array<TreeWrite*, kMaxBatchDescentCount> located_writes;
+  size_t write_count = 0;
+  for (; write_count < writes.size() && descents.size() < kMaxBatchDescentCount; ++write_count) {
+    TreeWrite& write = writes[write_count];
+    if (write.hint.IsValid()) continue;
+    located_writes[descents.size()] = &write;
+    descents.push_back({.key = write.key, .page_id = write.root});
+  }
+  if (descents.size() < kMinBatchDescentCount) return write_count;
+  for (Descent& descent : descents) descenders_[loop].AddDescent(descent);
+  descenders_[loop].RunDescents(pool_, loop);
+  for (size_t index = 0; index < descents.size(); ++index) located_writes[index]->hint = descents[index].hint;
+  return write_count;
 }
 
 void TreeWriter::LoadGraftedLeaves(const Graft& graft, PageLoader& loader) {

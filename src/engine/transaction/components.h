@@ -38,7 +38,8 @@ struct Components {
   Committer committer{environment, volume, options, snapshots, pool, allocator};
   MaintenanceQueue maintenance;
   StampResetLog stamp_resets{snapshots, options.cache_bytes};
-  TreeWriter writer{loops, pool, committer, maintenance, stamp_resets};
+  PerLoop<BatchDescender> descenders;
+  TreeWriter writer{loops, pool, descenders, committer, maintenance, stamp_resets};
   TreeDirectory directory{snapshots, writer};
   CounterTable counters;
 
@@ -48,7 +49,6 @@ struct Components {
   AdvisoryLocks advisory_locks{wait_graph};
   MemoryQuota write_set_quota{options.total_transaction_bytes, "total_transaction_memory"};
   MemoryQuota old_version_quota{options.cache_bytes / 4, "the memory for reading old page versions ahead"};
-  PerLoop<BatchDescender> descenders;
   SpareBuffers<KeyPrefetcher::Buffers> spare_key_buffers;
   SpareBuffers<TransactionBuffers> spare_transaction_buffers;
   MissHistory miss_history{pool};

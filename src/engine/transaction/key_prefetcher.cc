@@ -19,10 +19,8 @@ void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string
     ForgetKeys();
     loan_.BorrowBuffers(loop, *this);
   }
-  char* const padded_key = keys_.Allocate(key.size() + Descent::kKeyPaddingBytes);
-  std::ranges::copy(key, padded_key);
   KeyDescent& descent = descents_.emplace_back();
-  descent.key = {padded_key, key.size()};
+  descent.key = keys_.CopyBytes(key);
   descent.page_id = root;
   descent.tree = tree;
   descent.hash = hash;

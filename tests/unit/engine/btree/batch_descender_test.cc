@@ -65,15 +65,13 @@ TEST_P(BatchDescenderTest, FindsThePositionsOfALatchedSearch) {
 
     BatchDescender descender;
     for (size_t batch_index = 0; batch_index < 200; ++batch_index) {
-      std::vector<std::string> padded_keys(1 + random.DrawIndex(30));
+      std::vector<std::string> keys(1 + random.DrawIndex(30));
       std::vector<Descent> descents;
-      for (std::string& padded_key : padded_keys) {
-        const std::string key = GetParam().draw_key(random);
+      for (std::string& key : keys) {
+        key = GetParam().draw_key(random);
         const auto next_key = stored_keys.lower_bound(key);
-        padded_key = next_key != stored_keys.end() && random.DrawBoolean() ? *next_key : key;
-        const size_t key_bytes = padded_key.size();
-        padded_key.append(Descent::kKeyPaddingBytes, 'x');
-        descents.push_back({.key = std::string_view(padded_key).substr(0, key_bytes), .page_id = root});
+        if (next_key != stored_keys.end() && random.DrawBoolean()) key = *next_key;
+        descents.push_back({.key = key, .page_id = root});
       }
       for (bool has_loaded = true; std::exchange(has_loaded, false);) {
         for (Descent& descent : descents) {
