@@ -18,7 +18,7 @@ describes the result.
 The writer's periodic resending had to learn of subscriptions. It resends to a node whose stream is idle, and a subscriber's always is. While one stalled
 node holds VDL in a site outage, it would have sent every chunk in flight a second time. It now resends only what the node has received and not acknowledged.
 
-The writer still decodes and builds every distribution batch, for the readable LSN and for a takeover.
+The writer at first still built every distribution batch, which took 4% of its machine. [A later change](log_forwarding.md) ended that, and halved its bytes again.
 
 ## Spares
 
@@ -35,13 +35,6 @@ that lags the other by 20 ms, and stops 1 s after that one has caught up. Only a
 On separate machines, capacity rose from 32% of the floor to 52%, together with [the frame schedule](frame_schedule.md), and the writer's cores became the limit.
 With 600 nodes on one machine it fell, from 620,000 to 647,000 row changes/s to 371,000 to 508,000, in a run from which the host also took more CPU time: six log nodes
 each build every chunk, which took 2.1 cores there, and loopback was never the limit. So it is the default, except in a large local cluster.
-
-## Not built
-
-A writer that only notes the segments of a batch, and builds its chunks for a takeover. Building them takes 4% of its machine.
-
-One log frame for each site, which its receiver forwards. The writer would send 4 copies instead of 7, a replica's included: 190 MB/s instead of 330 at
-750,000 row changes/s (calculated). But each commit would take one more hop and need two whole sites, instead of any four of six nodes.
 
 ## Checks
 

@@ -64,16 +64,18 @@ bool FencedCopies::HasFencedEveryCopy() {
   return std::ranges::all_of(routes_, is_fenced) && (log_route_ == nullptr || is_fenced(log_route_));
 }
 
-std::set<const Node*> FencedCopies::ListFencedDataNodes() {
+std::set<const Node*> FencedCopies::ListFencedNodes() {
   fences_.CollectReplies([](const pb::FenceReply&) { return true; }, GetTime());
   std::map<const Node*, bool> is_fenced_by_node;
-  for (const RoutePointer& route : routes_) {
+  const auto add_route = [&](const RoutePointer& route) {
     for (size_t index = 0; index < route->nodes.size(); ++index) {
       const pb::CopyStatus* status = fences_.FindStatus(route->rule.GetMembers()[index]);
       is_fenced_by_node.try_emplace(route->nodes[index], true).first->second &=
           status != nullptr && HasKnownScl(status->state());
     }
-  }
+  };
+  std::ranges::for_each(routes_, add_route);
+  if (log_route_ != nullptr) add_route(log_route_);
   std::set<const Node*> nodes;
   for (const auto& [node, is_fenced] : is_fenced_by_node) {
     if (is_fenced) nodes.insert(node);

@@ -57,7 +57,7 @@ class FencedCopies {
   // the observer does not see.
   bool HasFencedEveryCopy();
   // Those whose copies have all reported an SCL, also in replies that the observer has not seen. It does not wait.
-  std::set<const Node*> ListFencedDataNodes();
+  std::set<const Node*> ListFencedNodes();
   // True if the nodes of both a write quorum and a read quorum of the log segment answer, also before they have created
   // their copies. Suspends.
   [[nodiscard]] bool ReachesLogQuorums() const;

@@ -87,7 +87,7 @@ class RecoveryAttempt {
     return log;
   }
 
-  std::set<const Node*> ListFencedDataNodes() { return copies_.ListFencedDataNodes(); }
+  std::set<const Node*> ListFencedNodes() { return copies_.ListFencedNodes(); }
 
  private:
   void AdoptReadPoints(const pb::FenceReply& reply) {
@@ -380,7 +380,7 @@ RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, Misse
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
       // Only now, because the recovery has waited for no more than a read quorum of them.
-      if (UsesLogSegment(log->volume_epoch)) log->fenced_nodes = attempt.ListFencedDataNodes();
+      if (UsesLogSegment(log->volume_epoch)) log->fenced_nodes = attempt.ListFencedNodes();
       monitor.Stop();
       return *std::move(log);
     }

@@ -27,7 +27,7 @@ struct RecoveredLog {
   Lsn log_end_lsn;
   // The log batches between those two LSNs, concatenated. The data segments may lack their records.
   std::string log_batches;
-  // The data nodes that have answered the fence, with all of their copies.
+  // The nodes that have answered the fence, with all of their copies.
   std::set<const Node*> fenced_nodes;
 };
 

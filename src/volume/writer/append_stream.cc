@@ -60,7 +60,7 @@ void AppendStream::SetSchedule(Duration frame_interval) {
 
 void AppendStream::QueueChunk(std::string_view chunk) {
   if (resend_lsn_) return;
-  if (queue_.size() - queue_offset_ > options_.max_queue_bytes) {
+  if (queue_.size() - queue_offset_ > options_.max_queue_bytes + extra_queue_bytes_) {
     RecordProbe("volume.queue_overflow");
     DiscardQueue();
     return;
@@ -118,7 +118,7 @@ void AppendStream::Stop() {
 
 void AppendStream::DiscardQueue() {
   std::string().swap(queue_);
-  queue_offset_ = 0;
+  queue_offset_ = extra_queue_bytes_ = 0;
   queue_send_time_ = TimePoint::min();
   resend_lsn_ = Lsn();
 }
@@ -356,6 +356,7 @@ void AppendStream::QueueFrame(Channel& channel) {
   channel.EndFrame();
   queue_offset_ += chunks.size();
   if (queue_offset_ >= queue_.size() / 2) queue_.erase(0, std::exchange(queue_offset_, 0));
+  if (queue_.empty()) extra_queue_bytes_ = 0;
   send_times_.push_back(GetTime());
   const uint64_t frame_number = answered_frame_count_ + send_times_.size();
   first_redo_frame_number_ = std::min(first_redo_frame_number_, frame_number);

@@ -81,9 +81,11 @@ class AppendStream {
                const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                RelayGroup& relay_group, Owner& owner);
 
-  // These six only on the stream's loop.
+  // These seven only on the stream's loop.
   void SetSchedule(Duration frame_interval);
   void QueueChunk(std::string_view chunk);
+  // Lets the queue hold `byte_count` more, until it is next empty.
+  void RaiseQueueLimit(size_t byte_count) { extra_queue_bytes_ += byte_count; }
   // Sends the missing chunks again if the node has processed everything, and so must have discarded them.
   void ResendIfIdle();
   // Replaces the queue with the missing chunks.
@@ -157,6 +159,7 @@ class AppendStream {
   // The unsent chunks are queue_[queue_offset_...].
   std::string queue_;
   size_t queue_offset_ = 0;
+  size_t extra_queue_bytes_ = 0;
   FrameSchedule schedule_;
   std::optional<FrameSchedule> heartbeat_schedule_;
   // When the queue is due, unless it is empty.

@@ -175,7 +175,12 @@ void DataReplicator::SendRetainedChunks(std::span<const Lsn> after_lsns) {
   for (auto& [node_index, chunks] : chunks_by_node) {
     AppendStream& stream = *destinations_[node_index].stream;
     stream.GetLoop().Post([&stream, chunks = std::move(chunks), batches = retained_batches_] {
-      for (const auto& [batch, location] : chunks) stream.QueueChunk(batch->GetChunk(*location));
+      for (const auto& [batch, location] : chunks) {
+        // With few nodes, they can exceed a queue.
+        const std::string_view chunk = batch->GetChunk(*location);
+        stream.RaiseQueueLimit(chunk.size());
+        stream.QueueChunk(chunk);
+      }
     });
   }
 }

@@ -115,9 +115,11 @@ TEST_P(LogRecoveryTest, FlagIsNotSetWithoutAReadQuorumOfLogNodes) {
 
 TEST_P(LogRecoveryTest, LeaseRevealsACommitThatRestoredLogDisksLack) {
   RunTest([&] {
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), true);
+    Machines senders = scenario_.GetLogNodes();
+    senders.push_back(&writer_->GetMachine());
+    scenario_.SetLinksBlocked(senders, ListDataNodes(), true);
     LoseCommitFromLog('b');
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), false);
+    scenario_.SetLinksBlocked(senders, ListDataNodes(), false);
     // The first claim replaces the writer's lease.
     EXPECT_FALSE(RestartWriter(3s));
     EXPECT_GE(AcceptDataLoss(), 2);
