@@ -52,6 +52,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A storage node's reads](decisions/node_reads.md)
 - [Old disks](decisions/old_disks.md)
 - [Overload that feeds itself, and what clients can hold](decisions/overload.md)
+- [Privileges and the audit log](decisions/privileges.md)
 - [Sequences](decisions/sequences.md)
 - [An overloaded node that the quorum suddenly needs](decisions/overloaded_node.md)
 - [The page store](decisions/page_store.md)

@@ -20,6 +20,7 @@ constexpr Duration kEvictionTimeout = 3s;
 struct UserOptions {
   std::string name;
   bool is_read_only = false;
+  bool is_restricted = false;
   bool read_password_from_stdin = false;
 };
 
@@ -58,6 +59,7 @@ void CreateUser(const ClusterDirectory& cluster, ClusterClient& client, const Us
   user.set_id(sql::LoadBigEndian<uint64_t>(server::GenerateSecret(sizeof(uint64_t))));
   user.set_scram_verifier(server::CreateScramVerifier(password));
   user.set_is_read_only(options.is_read_only);
+  user.set_is_restricted(options.is_restricted);
   WaitForPrecondition([&]() -> std::string {
     const absl::Status status = client.GetStore().CreateUser(user, GetTime() + kRequestTimeout);
     if (status.ok()) return "";
@@ -117,7 +119,8 @@ void RemoveUser(ClusterClient& client, const std::string& name) {
 
 void PrintUsers(const ClusterDirectory&, ClusterClient& client) {
   for (const pb::User& user : ListUsers(client)) {
-    fmt::print("{}\t{}\n", user.name(), user.is_read_only() ? "read-only" : "read-write");
+    fmt::print("{}\t{}{}\n", user.name(), user.is_read_only() ? "read-only" : "read-write",
+               user.is_restricted() ? "\trestricted" : "");
   }
 }
 
@@ -130,6 +133,7 @@ void AddUserCommands(CLI::App& app) {
       group, "create", "Create a user, and print the generated password",
       [options](const ClusterDirectory& cluster, ClusterClient& client) { CreateUser(cluster, client, *options); });
   create.add_flag("--read-only", options->is_read_only, "Refuse the user's writes");
+  create.add_flag("--restricted", options->is_restricted, "Allow the user only what GRANT gives it");
   CLI::App& password = AddClientCommand(
       group, "password", "Change a user's password, and print the generated one",
       [options](const ClusterDirectory& cluster, ClusterClient& client) { ChangePassword(cluster, client, *options); });

@@ -9,6 +9,7 @@ inline constexpr const char* kConnectionFailure = "08006";
 inline constexpr const char* kTransactionResolutionUnknown = "08007";
 inline constexpr const char* kProtocolViolation = "08P01";
 inline constexpr const char* kFeatureNotSupported = "0A000";
+inline constexpr const char* kInvalidGrantOperation = "0LP01";
 inline constexpr const char* kCardinalityViolation = "21000";
 inline constexpr const char* kDataException = "22000";
 inline constexpr const char* kStringDataRightTruncation = "22001";

@@ -145,9 +145,13 @@ void Connection::OpenSession() {
   Login login = *std::exchange(login_, std::nullopt);
   const auto terminate = [this] { RequestTermination(); };
   const auto cancel_session = [this](engine::SessionId session_id) { context_.registry.CancelSession(session_id); };
-  session_ = context_.database.CreateSession({login.user, login.database, stream_->GetPeerAddress(), login.is_read_only,
-                                              terminate, login.stays_read_only, cancel_session},
-                                             channel_);
+  const auto has_user = [&users = context_.users](const std::string& name) {
+    return users.HasUser(name, users.FindUser(name).id);
+  };
+  session_ =
+      context_.database.CreateSession({login.user, login.database, stream_->GetPeerAddress(), login.is_read_only,
+                                       terminate, login.stays_read_only, cancel_session, login.is_restricted, has_user},
+                                      channel_);
   channel_.SetSession(*session_);
   processor_.emplace(*session_, channel_, context_.options);
 

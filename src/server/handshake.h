@@ -28,6 +28,7 @@ struct Login {
   uint64_t user_id = 0;
   std::string database;
   bool is_read_only = false;
+  bool is_restricted = false;
   // See ProxiedOrigin.
   bool stays_read_only = false;
   // The other parameters of the startup packet, in order.

@@ -22,7 +22,7 @@ void UserCache::RefreshForever() {
     for (const pb::User& record : records.value_or(std::vector<pb::User>())) {
       if (record.is_removed()) continue;
       if (std::optional<ScramVerifier> verifier = ScramVerifier::Parse(record.scram_verifier())) {
-        users[record.name()] = {*std::move(verifier), record.is_read_only(), record.id()};
+        users[record.name()] = {*std::move(verifier), record.is_read_only(), record.id(), record.is_restricted()};
       } else {
         spdlog::warn("user {:?} has an invalid SCRAM verifier and cannot log in", record.name());
       }

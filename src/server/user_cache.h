@@ -23,6 +23,7 @@ struct UserCredentials {
   bool is_read_only = false;
   // See pb::User.
   uint64_t id = 0;
+  bool is_restricted = false;
 };
 
 // The users as last read, so that logins continue while their source is down. Thread-safe.

@@ -37,8 +37,10 @@ hexad_add_library(sql
     ddl/drop.cc
     ddl/enum_types.cc
     ddl/foreign_keys.cc
+    ddl/grants.cc
     ddl/lock_table.cc
     ddl/object_properties.cc
+    ddl/roles.cc
     ddl/schema_change.cc
     ddl/schemas.cc
     ddl/sequences.cc
@@ -95,7 +97,11 @@ hexad_add_library(sql
     parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc
+    parser/redaction.cc
     parser/syntax.cc
+    privileges/access_list.cc
+    privileges/audit_log.cc
+    privileges/authorizer.cc
     row_codec.cc
     session/deferred_statements.cc
     session/key_announcement.cc

@@ -197,6 +197,10 @@ struct SessionOptions {
   bool stays_read_only = false;
   // Optional. This session's pg_cancel_backend calls it instead of interrupting the target directly.
   std::function<void(engine::SessionId)> cancel_session{};
+  // The user has only the privileges that it has been granted, and those of what it owns.
+  bool is_restricted_user = false;
+  // Optional. Whether a user of that name can log in. May suspend.
+  std::function<bool(const std::string&)> has_user{};
 };
 
 // State that sessions share: the schema cache and the session list. Thread-safe.

@@ -39,7 +39,7 @@ UNSUPPORTED = [
     "BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT",
     "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
     "SET client_encoding = 'LATIN1'",
-    "SET ROLE pg_monitor",
+    "SET SESSION AUTHORIZATION pg_monitor",
     f"{CREATE_ENTRIES}; SELECT hashbpchar(note) FROM entries",
     f"{CREATE_ENTRIES}; COMMIT; ALTER TABLE entries ADD CHECK (hashbpchar(note) > 0)",
     f"{CREATE_ENTRIES}; DROP TABLE entries; CREATE TABLE entries (body xml)",

@@ -8,6 +8,7 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/expression/deparse.h"
 #include "sql/functions/registry.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -16,14 +17,15 @@ constexpr size_t kMaxDisplayedValueBytes = 64;
 // The limit of engine::Transaction::Prefetch.
 constexpr size_t kMaxAnnouncedKeyCount = 128;
 
-void DescribeFailingRow(const Table& table, std::span<const Value> row, const ValueContext& context, Error& error) {
+void DescribeFailingRow(const Table& table, std::span<const Value> row, const ExecutionContext& context, Error& error) {
   std::vector<std::string> values;
   values.reserve(table.columns.size());
   for (const Column& column : table.columns)
-    values.push_back(FormatShownValue(column.type.id, row[values.size()], context));
+    values.push_back(FormatShownValue(column.type.id, row[values.size()], context.GetValueContext()));
   error.schema_name = table.schema;
   error.table_name = table.name;
-  error.detail = fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
+  if (context.authorizer.MayShowValues(table))
+    error.detail = fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
 }
 
 }  // namespace
@@ -46,7 +48,8 @@ Error MakeUniqueViolation(const Table& table, const Index& index, std::span<cons
     values.push_back(FormatShownValue(key.type.id, value, context.GetValueContext()));
   }
   Error error(sql_state::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")", index.name);
-  error.detail = fmt::format("Key ({})=({}) already exists.", fmt::join(keys, ", "), fmt::join(values, ", "));
+  if (context.authorizer.MayShowValues(table))
+    error.detail = fmt::format("Key ({})=({}) already exists.", fmt::join(keys, ", "), fmt::join(values, ", "));
   error.schema_name = table.schema;
   error.table_name = table.name;
   error.constraint_name = index.name;
@@ -107,7 +110,7 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
                   R"(null value in column "{}" of relation "{}" violates not-null constraint)", column.name,
                   table_.name);
       error.column_name = column.name;
-      DescribeFailingRow(table_, row, context_->GetValueContext(), error);
+      DescribeFailingRow(table_, row, *context_, error);
       throw std::move(error);
     }
     ++value;
@@ -117,7 +120,7 @@ void TableWriter::ValidateRow(std::span<const Value> row) {
     Error error(sql_state::kCheckViolation, R"(new row for relation "{}" violates check constraint "{}")", table_.name,
                 check.name);
     error.constraint_name = check.name;
-    DescribeFailingRow(table_, row, context_->GetValueContext(), error);
+    DescribeFailingRow(table_, row, *context_, error);
     throw std::move(error);
   }
 }

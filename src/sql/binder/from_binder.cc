@@ -132,7 +132,10 @@ const Table& QueryBinder::ResolveRelation(const ast::Relation& relation, bool is
 
 Source QueryBinder::BindTable(const ast::Relation& relation) {
   Source source = FindCte(relation).value_or(Source());
-  if (source.kind == Source::Kind::kTable) source.table = &ResolveRelation(relation, /*is_written=*/false);
+  if (source.kind == Source::Kind::kTable) {
+    source.table = &ResolveRelation(relation, /*is_written=*/false);
+    binder_.RequirePrivileges(*source.table, privilege::kSelect);
+  }
   const Table* description = source.table != nullptr ? source.table : statement_.ctes[source.cte].description;
   const std::string_view name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
   if (const ast::List names = GetColumnAliases(relation.alias); !names.empty()) {
@@ -300,6 +303,7 @@ void QueryBinder::LockSource(Source& source, const PgQuery__LockingClause& claus
   RejectFeatureIf(source.kind != Source::Kind::kTable, "FOR UPDATE of a subquery, unless it is written inside it,");
   RejectFeatureIf(is_nullable, "FOR UPDATE on the nullable side of an outer join");
   RejectFeatureIf(source.lock.has_value(), "more than one locking clause for a table");
+  binder_.RequirePrivileges(*source.table, privilege::kUpdate);
   AddRowLock(source, clause.wait_policy, query);
 }
 

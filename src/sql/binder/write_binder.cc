@@ -60,6 +60,7 @@ std::unique_ptr<Query> QueryBinder::BindRowChange(const Statement& statement, as
   Level level(*this, nullptr);
   Query& query = level.GetQuery();
   BindWith(statement.with_clause, query);
+  binder_.TakeColumnPrivileges();
   const ast::Relation& relation = *statement.relation;
   const Table& table = ResolveRelation(relation, /*is_written=*/true);
   const std::string_view name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
@@ -89,6 +90,8 @@ std::unique_ptr<Query> QueryBinder::BindRowChange(const Statement& statement, as
   query.columns = std::move(returning.columns);
   entries.front().first_slot = write.input.first;
   if constexpr (kIsUpdate) write.assignments = binder_.BindAssignments(HEXAD_AST_LIST(statement, target_list), table);
+  binder_.RequirePrivileges(table,
+                            (kIsUpdate ? privilege::kUpdate : privilege::kDelete) | binder_.TakeColumnPrivileges());
   ConvertMembershipTestsToJoins(query);
   return level.TakeQuery();
 }

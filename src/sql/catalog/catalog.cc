@@ -90,10 +90,11 @@ const std::vector<std::string>& SessionCatalog::GetSearchPath() {
 void SessionCatalog::LoadSearchPath() {
   const uint64_t generation = generation_;
   std::shared_ptr<const std::vector<std::string>> setting = settings_.GetValues().search_path;
+  const std::string role = settings_.GetValues().role;
   std::vector<std::string> schemas;
   path_change_lsn_ = Lsn();
   for (const std::string& item : *setting) {
-    const std::string& name = item == "$user" ? user_ : item;
+    const std::string& name = item != "$user" ? item : role.empty() ? user_ : role;
     path_change_lsn_ = std::max(path_change_lsn_, GetPart(MakeSchemaKey(name))->change_lsn);
     if ((IsSystemSchema(name) || FindSchema(name) != nullptr) && std::ranges::find(schemas, name) == schemas.end())
       schemas.push_back(name);

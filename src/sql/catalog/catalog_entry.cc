@@ -22,14 +22,26 @@ stored::Object& EncodeObject(const Object& object, std::string_view schema, stor
   message.set_name(object.name);
   message.set_owner(object.owner);
   message.set_comment(object.comment);
+  if constexpr (requires { object.access; }) EncodeAccessList(object.access, *message.mutable_access());
   return message;
 }
 
 Sequence DecodeSequence(const stored::Object& object) {
   const stored::Sequence& message = object.sequence();
-  return {object.oid(),        object.schema_name(),   object.name(),   object.owner(),      object.comment(),
-          message.tree(),      TypeId{message.type()}, message.start(), message.increment(), message.min_value(),
-          message.max_value(), message.cache_size(),   message.cycles()};
+  return {object.oid(),           object.schema_name(),
+          object.name(),          object.owner(),
+          object.comment(),       message.tree(),
+          TypeId{message.type()}, message.start(),
+          message.increment(),    message.min_value(),
+          message.max_value(),    message.cache_size(),
+          message.cycles(),       DecodeAccessList(object.access())};
+}
+
+// Until a GRANT or REVOKE, everyone may use the initial schema, as in PostgreSQL.
+AccessList GetSchemaAccess(Oid oid, AccessList access) {
+  if (oid == kUserSchemaOid && !access.is_explicit)
+    access.ChangePrivileges("", kPublicRole, privilege::kUsage, /*is_granted=*/true);
+  return access;
 }
 
 EnumType DecodeEnumType(const stored::Object& object) {
@@ -47,7 +59,8 @@ void AddObject(const stored::Object& object, Catalog& catalog) {
   } else if (object.schema().is_dropped()) {
     catalog.schemas.erase(object.name());
   } else {
-    catalog.schemas[object.name()] = {object.oid(), object.name(), object.owner(), object.comment()};
+    catalog.schemas[object.name()] = {object.oid(), object.name(), object.owner(), object.comment(),
+                                      GetSchemaAccess(object.oid(), DecodeAccessList(object.access()))};
   }
 }
 
@@ -106,6 +119,9 @@ void Catalog::AddEntry(std::string_view entry_key, std::string_view entry) {
     }
   } else if (message.has_object()) {
     AddObject(message.object(), *this);
+  } else if (message.has_role_list()) {
+    for (const stored::Role& role : message.role_list().roles())
+      roles[role.name()] = {role.members().begin(), role.members().end()};
   } else if (message.named_oid() != 0) {
     named_oids.emplace(entry_key, message.named_oid());
     if (!entry_key.starts_with('\0'))
@@ -116,8 +132,10 @@ void Catalog::AddEntry(std::string_view entry_key, std::string_view entry) {
 }
 
 void Catalog::AddInitialSchema() {
-  schemas.emplace(kUserSchema,
-                  Schema{.oid = kUserSchemaOid, .name = std::string(kUserSchema), .comment = "standard public schema"});
+  schemas.emplace(kUserSchema, Schema{.oid = kUserSchemaOid,
+                                      .name = std::string(kUserSchema),
+                                      .comment = "standard public schema",
+                                      .access = GetSchemaAccess(kUserSchemaOid, {})});
 }
 
 std::string EncodeEntry(const Table& table) {
@@ -154,6 +172,17 @@ std::string EncodeEntry(const EnumType& type) {
 std::string EncodeEntry(const Schema& schema) {
   stored::Entry entry;
   EncodeObject(schema, "", entry).mutable_schema();
+  return SerializeEntry(entry);
+}
+
+std::string EncodeEntry(const RoleMembers& roles) {
+  stored::Entry entry;
+  stored::RoleList& message = *entry.mutable_role_list();
+  for (const auto& [name, members] : roles) {
+    stored::Role& role = *message.add_roles();
+    role.set_name(name);
+    role.mutable_members()->Assign(members.begin(), members.end());
+  }
   return SerializeEntry(entry);
 }
 

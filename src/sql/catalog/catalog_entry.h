@@ -28,6 +28,7 @@ struct Sequence {
   // Has no effect: all sessions draw from one counter in memory.
   int64_t cache_size = 1;
   bool cycles = false;
+  AccessList access;
 };
 
 struct Schema {
@@ -36,7 +37,11 @@ struct Schema {
   // Empty for the initial schema.
   std::string owner;
   std::string comment;
+  AccessList access;
 };
+
+// For each role of CREATE ROLE, the roles and users to which it has been granted.
+using RoleMembers = std::map<std::string, std::set<std::string>, std::less<>>;
 
 // One version of the schema, or the part of it that one key holds. Immutable once it is shared.
 struct Catalog {
@@ -60,6 +65,7 @@ struct Catalog {
   std::map<Oid, EnumType> enum_types;
   // By name, without the system schemas.
   NameMap<Schema> schemas;
+  RoleMembers roles;
   // For a part: its key, and the stored entry, if any.
   std::string key;
   std::string stored_entry;
@@ -88,6 +94,7 @@ std::string EncodeEntry(const Table& table);
 std::string EncodeEntry(const Sequence& sequence);
 std::string EncodeEntry(const EnumType& type);
 std::string EncodeEntry(const Schema& schema);
+std::string EncodeEntry(const RoleMembers& roles);
 std::string EncodeDroppedSchemaEntry();
 // With an OID of zero, the entry of an index.
 std::string EncodeNameEntry(Oid oid);

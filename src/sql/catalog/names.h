@@ -5,6 +5,7 @@
 //   \0 t relation key    a type's name
 //   \0 n name            a schema
 //   \0 o OID             the definition of a sequence or a type, which its name's entry refers to
+//   \0 r                 all roles
 #pragma once
 
 #include <string>
@@ -20,6 +21,8 @@ inline constexpr std::string_view kUserSchema = "public";
 inline constexpr Oid kUserSchemaOid = 2200;
 inline constexpr Oid kPgCatalogOid = 11;
 inline constexpr Oid kInformationSchemaOid = 13000;
+
+inline constexpr std::string_view kRolesKey("\0r", 2);
 
 struct QualifiedName {
   // Empty if the search path decides.

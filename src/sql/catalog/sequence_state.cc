@@ -1,6 +1,7 @@
 #include "sql/catalog/sequence_state.h"
 
 #include "sql/catalog/catalog.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 
@@ -10,6 +11,10 @@ const Sequence& GetSequence(ExecutionContext& context, Oid oid) {
     throw Error(sql_state::kWrongObjectType, "{} is not a sequence", *name);
   }
   throw Error(sql_state::kUndefinedTable, "sequence with OID {} does not exist", oid);
+}
+
+void CheckSequencePrivilege(ExecutionContext& context, Oid oid, Privileges privileges) {
+  if (context.authorizer.IsRestricted()) context.authorizer.CheckPrivilege(GetSequence(context, oid), privileges);
 }
 
 engine::CounterState ReadSequenceState(ExecutionContext& context, Oid oid) {
@@ -23,6 +28,7 @@ Table MakeSequenceView(std::string_view key, Oid oid) {
           .columns = {{"last_value", {TypeId::kInt8}}, {"log_cnt", {TypeId::kInt8}}, {"is_called", {TypeId::kBoolean}}},
           .generate_rows =
               [oid](ExecutionContext& context) {
+                CheckSequencePrivilege(context, oid, privilege::kSelect);
                 const engine::CounterState state = ReadSequenceState(context, oid);
                 return std::vector<Row>{{state.value, int64_t{0}, int64_t{state.is_used}}};
               },

@@ -12,4 +12,7 @@ engine::CounterState ReadSequenceState(ExecutionContext& context, Oid oid);
 // A view of one row, with the columns last_value, log_cnt and is_called. `key` is that of the sequence's name.
 Table MakeSequenceView(std::string_view key, Oid oid);
 
+// Throws 42501 unless the role has any of `privileges`.
+void CheckSequencePrivilege(ExecutionContext& context, Oid oid, Privileges privileges);
+
 }  // namespace hexad::sql

@@ -269,6 +269,7 @@ void EncodeTable(const Table& table, stored::Table& message) {
   message.set_last_required_column_id(table.last_required_column_id);
   message.set_owner(table.owner);
   message.set_comment(table.comment);
+  if (table.access.is_explicit) EncodeAccessList(table.access, *message.mutable_access());
 }
 
 Table DecodeTable(std::string_view key, const stored::Table& message) {
@@ -281,7 +282,8 @@ Table DecodeTable(std::string_view key, const stored::Table& message) {
               .owner = message.owner(),
               .comment = message.comment(),
               .last_column_id = message.last_column_id(),
-              .last_required_column_id = message.last_required_column_id()};
+              .last_required_column_id = message.last_required_column_id(),
+              .access = DecodeAccessList(message.access())};
   for (const stored::Column& column : message.columns()) table.columns.push_back(DecodeColumn(column));
   for (const stored::Column& column : message.dropped_columns())
     table.dropped_columns.push_back({column.id(), DecodeColumn(column).type});

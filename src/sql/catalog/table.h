@@ -11,6 +11,7 @@
 #include "absl/functional/function_ref.h"
 #include "engine/transaction.h"
 #include "sql/expression/expression.h"
+#include "sql/privileges/access_list.h"
 
 namespace hexad::sql {
 
@@ -156,6 +157,7 @@ struct Table {
   uint32_t last_required_column_id = UINT32_MAX;
   // In order of creation.
   std::vector<ForeignKey> foreign_keys;
+  AccessList access;
 
   [[nodiscard]] bool HasPrimaryKey() const { return !primary_key.columns.empty(); }
   [[nodiscard]] std::optional<size_t> FindColumn(std::string_view column_name) const;

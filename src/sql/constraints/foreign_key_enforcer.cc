@@ -7,6 +7,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
 #include "sql/access/table_writer.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -65,7 +66,8 @@ std::vector<Assignment> MakeAssignments(const Relationship& relationship, Refere
 }
 
 // `values` are in the order of the referenced index.
-Error MakeViolation(const Relationship& relationship, const Row& values, bool is_removal, const ValueContext& context) {
+Error MakeViolation(const Relationship& relationship, const Row& values, bool is_removal,
+                    const ExecutionContext& context) {
   const auto& [catalog, table, key, referenced_table, index, key_positions, reading_scan, locking_scan] = relationship;
   std::vector<std::string_view> names(values.size());
   std::vector<std::string> texts(values.size());
@@ -73,7 +75,7 @@ Error MakeViolation(const Relationship& relationship, const Row& values, bool is
     const Column& column = referenced_table.columns[index.columns[position]];
     names[key_positions[position]] =
         is_removal ? column.name : table.columns[key.columns[key_positions[position]]].name;
-    texts[key_positions[position]] = FormatShownValue(column.type.id, values[position], context);
+    texts[key_positions[position]] = FormatShownValue(column.type.id, values[position], context.GetValueContext());
   }
   Error error =
       is_removal
@@ -82,9 +84,11 @@ Error MakeViolation(const Relationship& relationship, const Row& values, bool is
                   referenced_table.name, key.name, table.name)
           : Error(sql_state::kForeignKeyViolation,
                   R"(insert or update on table "{}" violates foreign key constraint "{}")", table.name, key.name);
-  error.detail = fmt::format(R"(Key ({})=({}) is {} table "{}".)", fmt::join(names, ", "), fmt::join(texts, ", "),
-                             is_removal ? "still referenced from" : "not present in",
-                             is_removal ? table.name : referenced_table.name);
+  if (context.authorizer.MayShowValues(is_removal ? referenced_table : table)) {
+    error.detail = fmt::format(R"(Key ({})=({}) is {} table "{}".)", fmt::join(names, ", "), fmt::join(texts, ", "),
+                               is_removal ? "still referenced from" : "not present in",
+                               is_removal ? table.name : referenced_table.name);
+  }
   error.schema_name = table.schema;
   error.table_name = table.name;
   error.constraint_name = key.name;
@@ -193,7 +197,7 @@ bool ForeignKeyEnforcer::HasReferencingRow(Relationship& relationship, const Row
 void ForeignKeyEnforcer::CheckReferencedRow(const Relationship& relationship, const Row& values) {
   const Row key_values = relationship.ReorderForIndex(values);
   if (!HasReferencedRow(relationship, key_values))
-    throw MakeViolation(relationship, key_values, /*is_removal=*/false, context_.GetValueContext());
+    throw MakeViolation(relationship, key_values, /*is_removal=*/false, context_);
 }
 
 void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
@@ -205,7 +209,7 @@ void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
   // The transaction may since have restored the key, or changed the row that referred to it.
   if (HasReferencedRow(*relationship, values)) return;
   if (std::ranges::none_of(values, IsNull) && !HasReferencingRow(*relationship, values)) return;
-  throw MakeViolation(*relationship, values, is_removal, context_.GetValueContext());
+  throw MakeViolation(*relationship, values, is_removal, context_);
 }
 
 void ForeignKeyEnforcer::RunAction(Oid oid, ReferentialAction action, const KeyChange& change) {
@@ -216,7 +220,7 @@ void ForeignKeyEnforcer::RunAction(Oid oid, ReferentialAction action, const KeyC
   LockKey(*relationship, change.values, /*is_removal=*/true);
   if (!is_restricted) return ChangeReferencingRows(*relationship, action, change);
   if (HasReferencingRow(*relationship, change.values))
-    throw MakeViolation(*relationship, change.values, /*is_removal=*/true, context_.GetValueContext());
+    throw MakeViolation(*relationship, change.values, /*is_removal=*/true, context_);
 }
 
 void ForeignKeyEnforcer::ChangeReferencingRows(Relationship& relationship, ReferentialAction action,

@@ -251,7 +251,7 @@ class TableAlterer {
   }
 
   void ChangeOwner(const Command& command) {
-    table_.owner = ResolveRole(context_, *command.newowner);
+    table_.owner = ResolveNewOwner(context_, *command.newowner);
     for (const Column& column : table_.columns) {
       for (const Oid oid : column.owned_sequences)
         ChangeSequence(context_, oid, [this](Sequence& sequence) { sequence.owner = table_.owner; });
@@ -352,7 +352,7 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
        FindRelationKind(context, name) == RelationKind::kSequence)) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (!sequence) return ReportMissingRelation(context, name, statement.missing_ok != 0);
-    sequence->owner = ResolveRole(context, *statement.cmds[statement.n_cmds - 1]->alter_table_cmd->newowner);
+    sequence->owner = ResolveNewOwner(context, *statement.cmds[statement.n_cmds - 1]->alter_table_cmd->newowner);
     return StoreSequence(context, *sequence);
   }
   // Writers enforce a constraint from the moment it is added, so its validation need not exclude them.

@@ -22,7 +22,7 @@ bool HadMoreRows(engine::Transaction& transaction, const Table& table, uint64_t 
 std::optional<Table> TryExcludeWriters(ExecutionContext& context, const Table& table) {
   context.transaction.BeginStatement(context.isolation, context.deadline, kLockTimeout);
   try {
-    return LockTable(context, {table.schema, table.name}, engine::TreeLockMode::kWriteExclusive);
+    return LockTable(context, {table.schema, table.name}, engine::TreeLockMode::kWriteExclusive, privilege::kInsert);
   } catch (const Error& error) {
     const std::string_view code = error.sql_state;
     if (code != sql_state::kLockNotAvailable && code != sql_state::kDeadlockDetected && code != sql_state::kObjectInUse)

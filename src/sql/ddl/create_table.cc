@@ -6,6 +6,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_builds.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -59,7 +60,7 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
 Table DescribeTable(Binder& binder, const ast::CreateTable& statement, std::string schema, Declarations& declarations) {
   Table table{.name = statement.relation->relname,
               .schema = std::move(schema),
-              .owner = binder.GetContext().session_options.user};
+              .owner = binder.GetContext().authorizer.GetCurrentRole()};
   table.key = MakeRelationKey({table.schema, table.name});
   for (const ast::Node* element : HEXAD_AST_LIST(statement, table_elts)) {
     if (element->node_case == HEXAD_AST_KIND(COLUMN_DEF)) {

@@ -1,6 +1,7 @@
 // DROP and TRUNCATE.
 #include <algorithm>
 
+#include "sql/catalog/sequence_state.h"
 #include "sql/catalog/type_names.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/enum_types.h"
@@ -9,6 +10,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_builds.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -150,7 +152,8 @@ void ExecuteTruncate(Binder& binder, const ast::Truncate& statement) {
     return std::ranges::count(tables, table.oid, &Table::oid) > 0;
   };
   for (const ast::Node* node : HEXAD_AST_LIST(statement, relations)) {
-    Table table = LockExistingTable(context, GetQualifiedName(*node->range_var));
+    Table table =
+        LockExistingTable(context, GetQualifiedName(*node->range_var), TreeLockMode::kExclusive, privilege::kTruncate);
     if (!is_listed(table)) tables.push_back(std::move(table));
   }
   for (size_t index = 0; index < tables.size(); ++index) {  // NOLINT(modernize-loop-convert): it grows.
@@ -161,6 +164,7 @@ void ExecuteTruncate(Binder& binder, const ast::Truncate& statement) {
                     R"(cannot truncate table "{}" without table "{}", whose foreign key refers to it)",
                     tables[index].name, other.name);
       }
+      context.authorizer.CheckPrivilege(other, privilege::kTruncate);
       tables.push_back(std::move(other));
     }
   }
@@ -170,7 +174,10 @@ void ExecuteTruncate(Binder& binder, const ast::Truncate& statement) {
     context.catalog.StoreTable(table);
     if (statement.restart_seqs == 0) continue;
     for (const Column& column : table.columns) {
-      for (const Oid oid : column.owned_sequences) RestartSequence(context, oid);
+      for (const Oid oid : column.owned_sequences) {
+        CheckSequencePrivilege(context, oid, privilege::kOwnership);
+        RestartSequence(context, oid);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/statements.h"
 #include "sql/limits.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -42,6 +43,7 @@ std::optional<EnumType> LockEnumType(ExecutionContext& context, QualifiedName na
       throw Error(builtin_sql_state, R"("{}" is not an enum type)", name.name);
     }
     if (oid == 0) return std::nullopt;
+    context.authorizer.CheckOwnership(context.object_resolver.GetEnumType(TypeId{oid}));
     if (std::exchange(locked_oid, oid) == oid) return context.object_resolver.GetEnumType(TypeId{oid});
     context.catalog.LockObject(oid, mode);
   }
@@ -80,7 +82,7 @@ void ExecuteCreateEnum(Binder& binder, const PgQuery__CreateEnumStmt& statement)
   const QualifiedName name = GetQualifiedName(HEXAD_AST_LIST(statement, type_name));
   EnumType type{.schema = LockCreationSchema(context, name.schema),
                 .name = std::string(name.name),
-                .owner = context.session_options.user};
+                .owner = context.authorizer.GetCurrentRole()};
   type.oid = ReserveObjectOid(context);
   ReserveTypeName(context, {type.schema, type.name}, type.oid);
   CheckLabelCount(statement.n_vals);

@@ -115,7 +115,8 @@ ForeignKey& AddForeignKey(ExecutionContext& context, Table& table, const Declare
   if (context.catalog.ResolveRelation(referenced_name)->key == table.key) {
     SetReferencedKey(table, table, constraint, key);
   } else {
-    Table referenced_table = LockExistingTable(context, referenced_name, engine::TreeLockMode::kWriteExclusive);
+    Table referenced_table =
+        LockExistingTable(context, referenced_name, engine::TreeLockMode::kWriteExclusive, privilege::kReferences);
     SetReferencedKey(table, referenced_table, constraint, key);
     context.catalog.StoreTable(referenced_table);
   }

@@ -1,4 +1,5 @@
 #include "sql/ddl/statements.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -15,6 +16,12 @@ engine::TreeLockMode ConvertMode(int mode) {
   return mode == kAccessExclusive ? engine::TreeLockMode::kExclusive : engine::TreeLockMode::kWriteExclusive;
 }
 
+Privileges GetSufficientPrivileges(int mode) {
+  if (mode == kAccessShare) return privilege::kSelect;
+  return privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
+         (mode == kRowExclusive ? privilege::kInsert : 0);
+}
+
 void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
   RejectFeatureIf(context.catalog.ResolveSystemView(name) != nullptr, "LOCK of a system view");
   // During a wait the table may be dropped or get other trees.
@@ -25,6 +32,7 @@ void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
       if (part->HasRelation(part->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
       return ReportMissingRelation(context, name, /*may_be_missing=*/false);
     }
+    context.authorizer.CheckPrivilege(*table, GetSufficientPrivileges(mode));
     if (std::exchange(locked_tree, table->primary_key.tree) == table->primary_key.tree) return;
     context.transaction.LockTree(*locked_tree, ConvertMode(mode));
     if (mode == kShareUpdateExclusive) context.catalog.LockObject(table->oid, engine::TreeLockMode::kExclusive);

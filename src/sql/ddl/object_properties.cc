@@ -6,6 +6,7 @@
 #include "sql/ddl/schemas.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/types/text.h"
 
 namespace hexad::sql {
@@ -108,6 +109,7 @@ bool RenameTablePart(ExecutionContext& context, const PgQuery__RenameStmt& state
 
 // An object's key holds the name of its schema, so each object moves.
 void RenameSchema(ExecutionContext& context, const std::string& old_name, const std::string& new_name) {
+  context.authorizer.CheckUnrestricted("rename a schema");
   Schema schema = LockExistingSchema(context, old_name, TreeLockMode::kExclusive);
   schema.name = new_name;
   if (!InsertSchema(context, schema))
@@ -196,7 +198,7 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
 void ExecuteChangeOwner(Binder& binder, const PgQuery__AlterOwnerStmt& statement) {
   ExecutionContext& context = binder.GetContext();
   ChangeTypeOrSchema(context, statement.object_type, *statement.object,
-                     [&](auto& object) { object.owner = ResolveRole(context, *statement.newowner); });
+                     [&](auto& object) { object.owner = ResolveNewOwner(context, *statement.newowner); });
 }
 
 void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {
@@ -218,8 +220,9 @@ void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {
     sequence->comment = comment;
     return StoreSequence(context, *sequence);
   }
-  std::optional<Table> table = (kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ? LockTableOfIndex : LockTable)(
-      context, name, TreeLockMode::kShared);
+  std::optional<Table> table = kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX
+                                   ? LockTableOfIndex(context, name, TreeLockMode::kShared)
+                                   : LockTable(context, name, TreeLockMode::kShared);
   if (!table) return ReportMissingRelation(context, name, /*may_be_missing=*/false);
   FindComment(*table, kind, names.back()) = comment;
   context.catalog.StoreTable(*table);

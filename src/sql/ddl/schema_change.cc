@@ -5,6 +5,7 @@
 #include "sql/catalog/type_names.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/limits.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/session/portal.h"
 
 namespace hexad::sql {
@@ -31,6 +32,13 @@ std::optional<Table> LockFoundTable(ExecutionContext& context, TreeLockMode mode
 
 std::optional<Table> CopyTable(const Table* table) { return table == nullptr ? std::nullopt : std::optional(*table); }
 
+// Follows each lookup, so that a role without `privileges` neither waits for the lock nor makes others wait.
+std::optional<Table> CopyPermittedTable(ExecutionContext& context, const Table* table, Privileges privileges) {
+  std::optional<Table> copy = CopyTable(table);
+  if (copy) context.authorizer.CheckPrivilege(*copy, privileges);
+  return copy;
+}
+
 }  // namespace
 
 void BeginLatestSnapshot(ExecutionContext& context) {
@@ -45,13 +53,14 @@ RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name) {
   return part.HasRelation(part.key) ? RelationKind::kIndex : RelationKind::kAbsent;
 }
 
-std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode) {
+std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode,
+                               Privileges privileges) {
   return LockFoundTable(context, mode, [&] {
     const Catalog& part = *context.catalog.ResolveRelation(name);
     const Table* table = part.FindTable(part.key);
     if (table == nullptr && part.HasRelation(part.key))
       throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
-    return CopyTable(table);
+    return CopyPermittedTable(context, table, privileges);
   });
 }
 
@@ -62,12 +71,12 @@ std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName i
     if (!part->index_tables.contains(part->key))
       throw Error(sql_state::kWrongObjectType, R"("{}" is not an index)", index_name.name);
     // An index's entry does not name its table.
-    return CopyTable(context.catalog.GetWhole()->FindTableOfIndex(part->key));
+    return CopyPermittedTable(context, context.catalog.GetWhole()->FindTableOfIndex(part->key), privilege::kOwnership);
   });
 }
 
-Table LockExistingTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode) {
-  std::optional<Table> table = LockTable(context, name, mode);
+Table LockExistingTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode, Privileges privileges) {
+  std::optional<Table> table = LockTable(context, name, mode, privileges);
   if (table) return std::move(*table);
   CheckSchemaExists(name.schema, context.catalog);
   throw MakeUndefinedRelationError(name);
@@ -132,7 +141,9 @@ std::string LockCreationSchema(ExecutionContext& context, std::string_view schem
   for (Oid locked_oid = 0;;) {
     const Schema* definition = context.catalog.FindSchema(name);
     if (definition == nullptr) throw Error(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
-    if (std::exchange(locked_oid, definition->oid) == definition->oid) return name;
+    const Oid oid = definition->oid;
+    context.authorizer.CheckSchemaPrivilege(name, privilege::kCreate);
+    if (std::exchange(locked_oid, oid) == oid) return name;
     context.catalog.LockObject(locked_oid, TreeLockMode::kRead);
   }
 }
@@ -150,7 +161,15 @@ Oid ReserveObjectOid(ExecutionContext& context) {
 std::string ResolveRole(const ExecutionContext& context, const PgQuery__RoleSpec& role) {
   if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC)
     throw Error(sql_state::kUndefinedObject, R"(role "public" does not exist)");
-  return role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING ? role.rolename : context.session_options.user;
+  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER) return context.session_options.user;
+  return role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING ? role.rolename
+                                                                     : context.authorizer.GetCurrentRole();
+}
+
+std::string ResolveNewOwner(ExecutionContext& context, const PgQuery__RoleSpec& role) {
+  std::string owner = ResolveRole(context, role);
+  context.authorizer.CheckMembership(owner);
+  return owner;
 }
 
 bool ReserveRelationName(ExecutionContext& context, QualifiedName name, bool if_not_exists, Oid oid) {

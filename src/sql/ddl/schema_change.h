@@ -17,15 +17,19 @@ enum class RelationKind { kAbsent, kTable, kIndex, kSequence };
 RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name);
 
 // Locks a table, and returns its definition as of then. kShared also excludes other schema changes. Returns
-// std::nullopt if nothing has that name, and throws 42809 if a relation of another kind has.
+// std::nullopt if nothing has that name. Throws 42809 if a relation of another kind has, and 42501 unless the role has
+// any of `privileges`.
 std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name,
-                               engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
+                               engine::TreeLockMode mode = engine::TreeLockMode::kExclusive,
+                               Privileges privileges = privilege::kOwnership);
 std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName index_name,
                                       engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
 // Throws 42P01 if there is no such table.
 Table LockExistingTable(ExecutionContext& context, QualifiedName name,
-                        engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
-// Locks exclusively, and returns, the tables that satisfy `predicate`. Reads the whole catalog.
+                        engine::TreeLockMode mode = engine::TreeLockMode::kExclusive,
+                        Privileges privileges = privilege::kOwnership);
+// Locks exclusively, and returns, the tables that satisfy `predicate`. Reads the whole catalog, and checks no
+// privilege.
 std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate);
 // Throws 3F000 or 42P01, or with `may_be_missing` sends a notice.
 void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool may_be_missing);
@@ -35,12 +39,14 @@ void StoreTable(ExecutionContext& context, const Table& table);
 
 // The schema for a new object: `schema`, or if that is empty the first of the search path. Throws 3F000 or 42501.
 std::string FindCreationSchema(ExecutionContext& context, std::string_view schema);
-// The same, and keeps it from being dropped.
+// The same, and keeps it from being dropped. The role needs CREATE on it.
 std::string LockCreationSchema(ExecutionContext& context, std::string_view schema);
 Oid GenerateOid(ExecutionContext& context);
 // The OID of a new sequence or type, whose entry the caller stores.
 Oid ReserveObjectOid(ExecutionContext& context);
 std::string ResolveRole(const ExecutionContext& context, const PgQuery__RoleSpec& role);
+// Throws 42501 unless the current role is a member of `role`.
+std::string ResolveNewOwner(ExecutionContext& context, const PgQuery__RoleSpec& role);
 
 // Reserves the name of a new relation, which refers to `oid` if that is a sequence's. If it is taken, throws 42P07, or
 // with `if_not_exists` returns false.

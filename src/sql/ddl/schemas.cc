@@ -1,6 +1,7 @@
 #include "sql/ddl/schemas.h"
 
 #include "sql/ddl/statements.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 
@@ -10,7 +11,9 @@ std::optional<Schema> LockSchema(ExecutionContext& context, std::string_view nam
   for (Oid locked_oid = 0;;) {
     const Schema* schema = context.catalog.FindSchema(name);
     if (schema == nullptr) return std::nullopt;
-    if (std::exchange(locked_oid, schema->oid) == schema->oid) return *schema;
+    Schema copy = *schema;
+    context.authorizer.CheckSchemaPrivilege(name, privilege::kOwnership);
+    if (std::exchange(locked_oid, copy.oid) == copy.oid) return copy;
     context.catalog.LockObject(locked_oid, mode);
   }
 }
@@ -57,8 +60,9 @@ SchemaContents ListSchemaContents(ExecutionContext& context, std::string_view na
 
 void ExecuteCreateSchema(Binder& binder, const PgQuery__CreateSchemaStmt& statement) {
   ExecutionContext& context = binder.GetContext();
+  context.authorizer.CheckUnrestricted("create a schema");
   const std::string owner =
-      statement.authrole == nullptr ? context.session_options.user : ResolveRole(context, *statement.authrole);
+      statement.authrole == nullptr ? context.authorizer.GetCurrentRole() : ResolveRole(context, *statement.authrole);
   const Schema schema{.oid = GenerateOid(context),
                       .name = IsPresent(statement.schemaname) ? statement.schemaname : owner,
                       .owner = owner};

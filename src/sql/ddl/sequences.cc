@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/catalog/sequence_state.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/statements.h"
 #include "sql/expression/coercion.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/types/integer.h"
 
 namespace hexad::sql {
@@ -162,6 +164,7 @@ std::optional<Sequence> LockSequence(ExecutionContext& context, QualifiedName na
     if (!part->HasRelation(part->key)) return std::nullopt;
     const Oid oid = part->FindNamedOid(part->key);
     if (oid == 0) throw Error(sql_state::kWrongObjectType, R"("{}" is not a sequence)", name.name);
+    CheckSequencePrivilege(context, oid, privilege::kOwnership);
     if (std::exchange(locked_oid, oid) == oid) return LockOwnedSequence(context, oid, mode);
     context.catalog.LockObject(oid, mode);
   }
@@ -227,7 +230,7 @@ void ExecuteCreateSequence(Binder& binder, const PgQuery__CreateSeqStmt& stateme
   ExecutionContext& context = binder.GetContext();
   Sequence sequence{.schema = LockCreationSchema(context, GetQualifiedName(*statement.sequence).schema),
                     .name = statement.sequence->relname,
-                    .owner = context.session_options.user};
+                    .owner = context.authorizer.GetCurrentRole()};
   const QualifiedName name{sequence.schema, sequence.name};
   if (statement.if_not_exists != 0 && !ReserveRelationName(context, name, /*if_not_exists=*/true)) return;
   const SequenceOptions options(HEXAD_AST_LIST(statement, options));

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/ddl/roles.h"
+#include "sql/privileges/audit_log.h"
+
 namespace hexad::sql {
 namespace {
 
@@ -39,6 +42,7 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
                                            BeginLatestSnapshot(context);
                                            Binder binder(statement, context, nullptr);
                                            execute(binder, *syntax);
+                                           WriteAuditRecord(context, "change", statement.GetRedactedText());
                                          });
   };
   const ast::Node& root = statement.GetRoot();
@@ -92,6 +96,18 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
     case HEXAD_AST_KIND(COMMENT_STMT):
       GetObjectKind("COMMENT ON", root.comment_stmt->objtype);
       return make_plan("COMMENT", ExecuteComment, root.comment_stmt);
+    case HEXAD_AST_KIND(GRANT_STMT):
+      CheckGrantSyntax(*root.grant_stmt);
+      return make_plan(root.grant_stmt->is_grant != 0 ? "GRANT" : "REVOKE", ExecuteGrant, root.grant_stmt);
+    case HEXAD_AST_KIND(GRANT_ROLE_STMT):
+      CheckGrantRoleSyntax(*root.grant_role_stmt);
+      return make_plan(root.grant_role_stmt->is_grant != 0 ? "GRANT ROLE" : "REVOKE ROLE", ExecuteGrantRole,
+                       root.grant_role_stmt);
+    case HEXAD_AST_KIND(CREATE_ROLE_STMT):
+      CheckCreateRoleSyntax(*root.create_role_stmt);
+      return make_plan("CREATE ROLE", ExecuteCreateRole, root.create_role_stmt);
+    case HEXAD_AST_KIND(DROP_ROLE_STMT):
+      return make_plan("DROP ROLE", ExecuteDropRole, root.drop_role_stmt);
     case HEXAD_AST_KIND(CONSTRAINTS_SET_STMT):
       return PlanSetConstraints(session, *root.constraints_set_stmt);
     case HEXAD_AST_KIND(LOCK_STMT):

@@ -39,6 +39,9 @@ std::vector<QualifiedName> GetDroppedNames(const ast::Drop& statement);
 void ExecuteDrop(Binder& binder, const ast::Drop& statement);
 void ExecuteTruncate(Binder& binder, const ast::Truncate& statement);
 
+void CheckGrantSyntax(const PgQuery__GrantStmt& statement);
+void ExecuteGrant(Binder& binder, const PgQuery__GrantStmt& statement);
+
 // In object_properties.cc.
 void ExecuteRename(Binder& binder, const PgQuery__RenameStmt& statement);
 void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& statement);

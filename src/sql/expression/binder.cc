@@ -18,6 +18,11 @@ namespace {
 
 using enum ExpressionKind;
 
+void MarkIdentityDefault(Expression& expression) {
+  expression.is_identity_default = true;
+  for (Expression& operand : expression.operands) MarkIdentityDefault(operand);
+}
+
 std::optional<int64_t> ParseInteger(std::string_view text) {
   int64_t integer = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
@@ -33,7 +38,9 @@ void CheckComparable(Type type) {
 }
 
 Expression GetDefaultValue(const Column& column) {
-  return column.default_value ? *column.default_value : Expression{.type = column.type};
+  Expression value = column.default_value.value_or(Expression{.type = column.type});
+  if (column.identity != Identity::kNone) MarkIdentityDefault(value);
+  return value;
 }
 
 const Table& Binder::ResolveRelation(const ast::Relation& relation) {
@@ -66,6 +73,13 @@ const Table& Binder::ResolveTable(const ast::Relation& relation) {
   return table;
 }
 
+void Binder::RequirePrivileges(const Table& table, Privileges privileges) {
+  if (table.generate_rows != nullptr) return;
+  auto requirement = std::ranges::find(requirements_, table.key, &PrivilegeRequirement::table_key);
+  if (requirement == requirements_.end()) requirement = requirements_.insert(requirement, {table.key});
+  requirement->privileges |= privileges;
+}
+
 void Binder::CountNodes(size_t node_count) {
   node_count_ += node_count;
   if (node_count_ > kMaxExpressionNodes) {
@@ -77,8 +91,11 @@ void Binder::CountNodes(size_t node_count) {
 Expression Binder::CopyExpression(const Expression& expression) {
   const auto* bytes = std::get_if<std::string>(&expression.value);
   CountNodes(1 + (bytes == nullptr ? 0 : bytes->size() / kLiteralBytesPerNode));
-  Expression copy{
-      .kind = expression.kind, .type = expression.type, .detail = expression.detail, .value = expression.value};
+  Expression copy{.kind = expression.kind,
+                  .is_identity_default = expression.is_identity_default,
+                  .type = expression.type,
+                  .detail = expression.detail,
+                  .value = expression.value};
   for (const Expression& operand : expression.operands) copy.operands.push_back(CopyExpression(operand));
   return copy;
 }

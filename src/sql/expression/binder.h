@@ -55,6 +55,12 @@ class Binder {
   const Table& ResolveRelation(const ast::Relation& relation);
   const Table& ResolveTable(const ast::Relation& relation);
 
+  // For a system view or a sequence it does nothing.
+  void RequirePrivileges(const Table& table, Privileges privileges);
+  std::vector<PrivilegeRequirement> TakeRequirements() { return std::move(requirements_); }
+  // What a write needs if it has referred to a column since the last call: privilege::kSelect, or else 0.
+  Privileges TakeColumnPrivileges() { return std::exchange(has_column_reference_, false) ? privilege::kSelect : 0; }
+
   // Makes the columns of `table` visible. In the row, they follow those of the tables added before.
   void AddToScope(const Table& table, std::string_view name);
   void AddToScope(const Table& table, const ast::Relation& relation);
@@ -170,6 +176,8 @@ class Binder {
   Scope* scope_ = outermost_scope_.get();
   std::vector<TypeId> slot_types_;
   size_t node_count_ = 0;
+  std::vector<PrivilegeRequirement> requirements_;
+  bool has_column_reference_ = false;
   size_t expression_depth_ = 0;
 };
 

@@ -171,6 +171,7 @@ void Binder::AddToScope(const Table& table, const ast::Relation& relation) {
 }
 
 Expression Binder::ImportValue(Expression value, Scope& owner, Scope& level) {
+  has_column_reference_ = true;
   if (&level == &owner) return value;
   value = ImportValue(std::move(value), owner, *level.parent);
   if (level.captures == nullptr) {

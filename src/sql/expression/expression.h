@@ -79,6 +79,8 @@ inline constexpr std::array<std::string_view, 5> kArithmeticNames = {"+", "-", "
 
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
+  // Set in a plan's copy of an identity column's default, whose nextval needs no privilege, as in PostgreSQL.
+  bool is_identity_default = false;
   Type type;
   int32_t detail = 0;
   std::vector<Expression> operands;

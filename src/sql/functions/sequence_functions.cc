@@ -3,6 +3,7 @@
 #include "sql/catalog/sequence_state.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/identifier.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -22,6 +23,7 @@ Oid GetOid(const Arguments& arguments) { return static_cast<Oid>(arguments.GetIn
 Value DrawNextValue(const Arguments& arguments) {
   ExecutionContext& context = arguments.context;
   const Oid oid = GetOid(arguments);
+  if (!arguments.call.is_identity_default) CheckSequencePrivilege(context, oid, privilege::kUsage | privilege::kUpdate);
   const Sequence& sequence = LockForChange(context, oid, "nextval");
   const std::optional<int64_t> value = context.transaction.AdvanceCounter(
       sequence.tree, {sequence.increment, sequence.min_value, sequence.max_value, sequence.cycles});
@@ -37,6 +39,7 @@ Value DrawNextValue(const Arguments& arguments) {
 
 Value SetCurrentValue(const Arguments& arguments) {
   ExecutionContext& context = arguments.context;
+  CheckSequencePrivilege(context, GetOid(arguments), privilege::kUpdate);
   const Sequence& sequence = LockForChange(context, GetOid(arguments), "setval");
   const engine::CounterState state{arguments.GetInteger(1), arguments.GetCount() == 2 || IsTrue(arguments[2])};
   if (state.value < sequence.min_value || state.value > sequence.max_value) {
@@ -49,6 +52,7 @@ Value SetCurrentValue(const Arguments& arguments) {
 }
 
 Value GetSessionValue(ExecutionContext& context, Oid oid) {
+  CheckSequencePrivilege(context, oid, privilege::kUsage | privilege::kSelect);
   // The reply that first had the value may have been discarded, so this one also waits for its reservation.
   ReadSequenceState(context, oid);
   if (const auto entry = context.sequence_values.find(oid); entry != context.sequence_values.end())
@@ -67,6 +71,7 @@ Value GetLastValue(const Arguments& arguments) {
 }
 
 Value GetLastSharedValue(const Arguments& arguments) {
+  CheckSequencePrivilege(arguments.context, GetOid(arguments), privilege::kUsage | privilege::kSelect);
   const engine::CounterState state = ReadSequenceState(arguments.context, GetOid(arguments));
   return state.is_used ? Value(state.value) : Value();
 }

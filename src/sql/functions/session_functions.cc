@@ -5,6 +5,7 @@
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog.h"
 #include "sql/functions/registry.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/session/session_registry.h"
 
 namespace hexad::sql {
@@ -28,7 +29,8 @@ Value GetSchema(const Arguments& arguments) {
   return schemas.empty() ? Value() : schemas.front();
 }
 Value GetDatabase(const Arguments& arguments) { return arguments.context.session_options.database; }
-Value GetUser(const Arguments& arguments) { return arguments.context.session_options.user; }
+Value GetSessionUser(const Arguments& arguments) { return arguments.context.session_options.user; }
+Value GetCurrentRole(const Arguments& arguments) { return arguments.context.authorizer.GetCurrentRole(); }
 Value GetSessionId(const Arguments& arguments) { return int64_t{arguments.context.session_id}; }
 
 Value GetSetting(const Arguments& arguments) {
@@ -110,7 +112,7 @@ void AddSessionFunctions(FunctionList& list) {
   list.push_back({"version", {}, kText, GetVersion, kStable});
   list.push_back({"current_schema", {}, kText, GetSchema, kStable});
   list.push_back({"current_database", {}, kText, GetDatabase, kStable});
-  list.push_back({"current_user", {}, kText, GetUser, kStable});
+  list.push_back({"current_user", {}, kText, GetCurrentRole, kStable});
   list.push_back({"current_setting", {kText}, kText, GetSetting, kStable});
   list.back().check_constants = CheckSettingName;
   list.push_back({"current_setting", {kText, kBoolean}, kText, GetSetting, kStable});
@@ -138,8 +140,8 @@ void AddSessionFunctions(FunctionList& list) {
   add_keyword("CURRENT_DATE", kTimestampTz, GetTransactionTime, kDate);
   add_keyword("CURRENT_TIMESTAMP", kTimestampTz, GetTransactionTime, kTimestampTz);
   add_keyword("LOCALTIMESTAMP", kTimestampTz, GetTransactionTime, kTimestamp);
-  for (const char* name : {"CURRENT_USER", "SESSION_USER", "CURRENT_ROLE", "USER"})
-    add_keyword(name, kText, GetUser, kText);
+  for (const char* name : {"CURRENT_USER", "CURRENT_ROLE", "USER"}) add_keyword(name, kText, GetCurrentRole, kText);
+  add_keyword("SESSION_USER", kText, GetSessionUser, kText);
   add_keyword("CURRENT_CATALOG", kText, GetDatabase, kText);
   add_keyword("CURRENT_SCHEMA", kText, GetSchema, kText);
 }

@@ -9,6 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "runtime/check.h"
 #include "runtime/stack_switch.h"
+#include "sql/parser/redaction.h"
 
 namespace hexad::sql {
 
@@ -216,6 +217,11 @@ std::string RemoveQuotes(std::string_view token) {
 
 }  // namespace
 
+const std::string& ParsedStatement::GetRedactedText() const {
+  if (query_->redacted_statements.empty()) query_->redacted_statements = RedactStatements(query_->text);
+  return query_->redacted_statements.at(index_);
+}
+
 Literal ParsedStatement::GetLiteral(const ast::Constant& constant) const {
   if (constant.isnull != 0) return {};
   if (constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) {
@@ -304,8 +310,8 @@ std::vector<std::shared_ptr<const ParsedStatement>> Parser::ParseQuery(std::stri
   std::vector<std::shared_ptr<const ParsedStatement>> statements;
   statements.reserve(query->tree->statements.size());
   for (const ast::Node* root : query->tree->statements) {
-    statements.push_back(
-        std::make_shared<ParsedStatement>(query, *root, query->tree->subquery_flags[statements.size()]));
+    statements.push_back(std::make_shared<ParsedStatement>(query, *root, query->tree->subquery_flags[statements.size()],
+                                                           statements.size()));
   }
   return statements;
 }

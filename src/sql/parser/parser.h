@@ -28,13 +28,16 @@ struct ParsedQuery {
   std::string text;
   std::vector<LiteralRange> literals;
   std::shared_ptr<const ParseTree> tree;
+  // Filled on demand, and only for schema changes, which no other session shares.
+  mutable std::vector<std::string> redacted_statements;
 };
 
 // Immutable, so any thread may read it.
 class ParsedStatement {
  public:
-  ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root, bool has_subquery = false)
-      : query_(std::move(query)), root_(&root), has_subquery_(has_subquery) {}
+  ParsedStatement(std::shared_ptr<const ParsedQuery> query, const ast::Node& root, bool has_subquery = false,
+                  size_t index = 0)
+      : query_(std::move(query)), root_(&root), has_subquery_(has_subquery), index_(index) {}
 
   [[nodiscard]] const ast::Node& GetRoot() const { return *root_; }
   // For a statement inside this one.
@@ -49,6 +52,9 @@ class ParsedStatement {
   // Of the whole query's text and tree.
   [[nodiscard]] size_t GetMemoryBytes() const;
 
+  // For a statement of Parser::ParseQuery: its text without literals and comments.
+  [[nodiscard]] const std::string& GetRedactedText() const;
+
   // The only correct way to read a constant: the tree may hold another query's value.
   [[nodiscard]] Literal GetLiteral(const ast::Constant& constant) const;
   // Converts a node's location to the value for Error::position.
@@ -58,6 +64,8 @@ class ParsedStatement {
   std::shared_ptr<const ParsedQuery> query_;
   const ast::Node* root_;
   bool has_subquery_;
+  // Among the query's statements.
+  size_t index_;
 };
 
 // Its session's fiber owns it.

@@ -12,6 +12,7 @@
 
 namespace hexad::sql {
 
+class Authorizer;
 struct Catalog;
 class ForeignKeyQueue;
 class PortalSet;
@@ -39,6 +40,7 @@ struct ExecutionContext {
   ObjectResolver& cached_object_resolver;
   const PortalSet& portals;
   ForeignKeyQueue& foreign_keys;
+  Authorizer& authorizer;
   Lsn last_commit_lsn;
   // For currval, by the sequence's OID, and for lastval.
   absl::flat_hash_map<Oid, int64_t> sequence_values;

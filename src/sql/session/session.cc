@@ -7,6 +7,8 @@
 #include "absl/cleanup/cleanup.h"
 #include "sql/access/speculation.h"
 #include "sql/catalog/object_resolver.h"
+#include "sql/privileges/audit_log.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/session/deferred_statements.h"
 #include "sql/session/key_announcement.h"
 #include "sql/session/session_registry.h"
@@ -60,13 +62,15 @@ class SqlSession final : public Session {
                  .object_resolver = object_resolver_,
                  .cached_object_resolver = cached_object_resolver_,
                  .portals = portals_,
-                 .foreign_keys = foreign_keys_},
+                 .foreign_keys = foreign_keys_,
+                 .authorizer = authorizer_},
         parser_(shared.options.parse_cache_bytes, &shared.parse_cache_quota),
         retained_memory_(shared.options.work_memory_bytes, shared.work_memory_quota),
         unnamed_statement_memory_(shared.options.total_work_memory_bytes, shared.unnamed_statement_quota),
         planner_(state_, shared.plan_pools),
         registry_entry_(shared.sessions, id_, options_, *transaction_, shared.environment.GetClock().GetWallTime()) {
     if (shared.options.defers_locks) settings_.SetStartupValue("hexad.defer_locks", "on");
+    WriteAuditRecord(context_, "login", "");
   }
 
   [[nodiscard]] engine::SessionId GetId() const override { return id_; }
@@ -416,6 +420,7 @@ class SqlSession final : public Session {
   PortalSet portals_;
   ExecutionContext context_;
   ForeignKeyQueue foreign_keys_{context_};
+  Authorizer authorizer_{context_};
   Parser parser_;
   RetainedMemory retained_memory_;
   UnnamedStatementMemory unnamed_statement_memory_;

@@ -8,7 +8,7 @@ namespace hexad::sql {
 namespace {
 
 bool HasAccess(const SessionOptions& actor, const SessionOptions& target) {
-  return !actor.is_read_only_user || actor.user == target.user;
+  return !(actor.is_read_only_user || actor.is_restricted_user) || actor.user == target.user;
 }
 
 }  // namespace
@@ -57,8 +57,8 @@ bool SessionRegistry::SendSignal(const SessionOptions& sender, int64_t target_id
   if (found == entries_.end()) return false;
   Entry& target = *found->second;
   if (!HasAccess(sender, target.options_)) {
-    throw Error(sql_state::kInsufficientPrivilege, "a read-only user cannot signal another user's session {}",
-                target_id);
+    throw Error(sql_state::kInsufficientPrivilege,
+                "a read-only or restricted user cannot signal another user's session {}", target_id);
   }
   if (signal == Signal::kCancel && sender.cancel_session) {
     lock.unlock();

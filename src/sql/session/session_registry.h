@@ -66,7 +66,8 @@ class SessionRegistry {
   engine::SessionId AllocateId();
   // In order of id. Hides other users' queries from a read-only user.
   std::vector<SessionActivity> ListSessions(const SessionOptions& viewer);
-  // Returns false if there is no such session. Throws 42501 if a read-only user signals another user. May suspend.
+  // Returns false if there is no such session. Throws 42501 if a read-only or restricted user signals another. May
+  // suspend.
   bool SendSignal(const SessionOptions& sender, int64_t target_id, Signal signal);
 
  private:

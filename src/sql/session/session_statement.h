@@ -54,6 +54,8 @@ struct SessionStatement final : PreparedStatement {
   std::span<const TypeId> parameter_types;
   std::span<const ResultColumn> result_columns;
   bool returns_rows = false;
+  // The Authorizer::GetVersion under which the plan's requirements were last met, or 0.
+  uint64_t authorized_version = 0;
   // A parameter's type is an enum or names an object.
   bool has_catalog_parameters = false;
   bool is_named = false;

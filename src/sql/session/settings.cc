@@ -295,6 +295,16 @@ std::shared_ptr<const SettingValues> CopyWithValue(const SettingValues& original
   return values;
 }
 
+std::shared_ptr<const SettingValues> CopyWithRole(const std::shared_ptr<const SettingValues>& original,
+                                                  std::string_view role) {
+  if (original->role == role) return original;
+  auto values = std::make_shared<SettingValues>(*original);
+  values->role = role;
+  // "$user" has a new meaning.
+  values->search_path = std::make_shared<const std::vector<std::string>>(*original->search_path);
+  return values;
+}
+
 std::string_view GetStoredText(const SettingValues& values, std::string_view name) {
   if (!IsCustomSetting(name)) return values.texts[FindSetting(name)];
   const auto entry = values.custom_texts.find(ConvertToLowerCase(name));
@@ -370,7 +380,9 @@ std::string Settings::GetText(SettingId setting) const {
   const std::string_view name = GetSettingName(setting);
   const bool is_standby = engine_.GetRole() != engine::Role::kWriter || session_options_.stays_read_only;
   if (name == "in_hot_standby") return FormatBoolean(is_standby);
-  if (name == "is_superuser") return FormatBoolean(!session_options_.is_read_only_user);
+  if (name == "is_superuser")
+    return FormatBoolean(!session_options_.is_read_only_user && !session_options_.is_restricted_user &&
+                         GetValues().role.empty());
   if (name == "session_authorization") return session_options_.user;
   if (name == "transaction_isolation") return FormatIsolation(transaction_modes_.isolation);
   if (name == "transaction_read_only") return FormatBoolean(transaction_modes_.is_read_only || is_standby);
@@ -387,6 +399,7 @@ bool Settings::IsWritingForbidden() const {
 
 std::optional<std::string> Settings::FindText(std::string_view name, bool may_be_missing) const {
   const std::string key = ConvertToLowerCase(name);
+  if (key == "role") return GetValues().role.empty() ? "none" : GetValues().role;
   if (custom_names_.contains(key) || GetValues().custom_texts.contains(key))
     return std::string(GetStoredText(GetValues(), key));
   if (may_be_missing && FindDefinition(name) == kDefinitions.end() && !IsPostgresSetting(name)) return std::nullopt;
@@ -413,7 +426,15 @@ void Settings::SetValue(std::string_view name, std::optional<std::string_view> t
   state_.current = std::move(values);
 }
 
-void Settings::ResetAll() { state_.current = state_.after_commit = startup_values_; }
+void Settings::SetRole(std::string_view role, bool is_local) {
+  if (!is_local) state_.after_commit = CopyWithRole(state_.after_commit, role);
+  state_.current = CopyWithRole(state_.current, role);
+}
+
+void Settings::ResetAll() {
+  state_ = {CopyWithRole(startup_values_, state_.current->role),
+            CopyWithRole(startup_values_, state_.after_commit->role)};
+}
 
 void Settings::EndTransaction(bool is_committed) {
   if (state_.current == committed_values_ && state_.after_commit == committed_values_) return;

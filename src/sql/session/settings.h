@@ -29,6 +29,8 @@ struct SettingValues {
   // The settings for which IsCustomSetting holds, by their names in lower case.
   std::map<std::string, std::string, std::less<>> custom_texts;
 
+  // Of SET ROLE. Empty for the session's user.
+  std::string role;
   TimeZone time_zone;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   // Shared, so that a change is found by comparing pointers.
@@ -91,6 +93,9 @@ class Settings {
   void SetStartupValue(std::string_view name, std::string_view text);
   // An absent `text` resets the setting.
   void SetValue(std::string_view name, std::optional<std::string_view> text, bool is_local);
+  // The caller has checked `role`. Empty for the session's user.
+  void SetRole(std::string_view role, bool is_local);
+  // Keeps the role.
   void ResetAll();
 
   [[nodiscard]] const State& GetState() const { return state_; }

@@ -4,6 +4,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -21,7 +22,7 @@ void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {
   statement.plan = std::move(result.plan);
   statement.group = std::move(result.group);
   statement.catalog_stamp = result.catalog_stamp;
-  statement.checked_generation = 0;
+  statement.checked_generation = statement.authorized_version = 0;
 }
 
 }  // namespace
@@ -168,6 +169,15 @@ bool StatementPreparer::TryLockPlannedTable(SessionStatement& statement) {
 }
 
 void StatementPreparer::BeginDataStatement(SessionStatement& statement) {
+  BeginUncheckedStatement(statement);
+  if (!context_.authorizer.IsRestricted()) return;
+  if (const uint64_t version = context_.authorizer.GetVersion(); version != statement.authorized_version) {
+    context_.authorizer.CheckRequirements(statement.plan->requirements);
+    statement.authorized_version = version;
+  }
+}
+
+void StatementPreparer::BeginUncheckedStatement(SessionStatement& statement) {
   if (statement.plan->is_discarded) [[unlikely]] {
     ReplacePlan(statement, planner_.RebuildOwnPlan(statement, BeginPlanning(*statement.syntax)));
   }

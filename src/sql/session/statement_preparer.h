@@ -28,7 +28,8 @@ class StatementPreparer {
   void BeginCatalogRead();
   // Begins a data statement that is not executed yet, and locks its table. Returns as LockNamedTable does, or null.
   std::shared_ptr<const Catalog> BeginPlanning(const ParsedStatement& syntax);
-  // Begins a data statement that is about to be executed, locks its tables, and brings its plan up to date.
+  // Begins a data statement that is about to be executed, locks its tables, brings its plan up to date, and checks its
+  // privileges.
   void BeginDataStatement(SessionStatement& statement);
   // Returns a plan to execute. For a data statement it follows BeginDataStatement, which it may repeat.
   PlanLease LeasePlan(SessionStatement& statement) {
@@ -60,6 +61,8 @@ class StatementPreparer {
   void PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog);
   void ReplacePlan(SessionStatement& statement, StatementPlanner::Result result);
   PlanLease LeaseNewPlan(SessionStatement& statement);
+  // BeginDataStatement without the check of privileges.
+  void BeginUncheckedStatement(SessionStatement& statement);
   bool TryLockPlannedTable(SessionStatement& statement);
   void LockUsedTablesAndUpdatePlan(SessionStatement& statement);
   void LockUsedTable(const SessionStatement& statement, const TableUse& use);

@@ -250,6 +250,7 @@ std::unique_ptr<Plan> PlanCopy(Binder& binder, const ast::Copy& copy) {
     return std::make_unique<CopyToPlan>(context, PlanSelect(binder, *copy.query), std::move(options));
   }
   const Table& table = binder.ResolveTable(*copy.relation);
+  binder.RequirePrivileges(table, copy.is_from != 0 ? privilege::kInsert : privilege::kSelect);
   std::vector<size_t> columns = ResolveColumnList(table, GetNames(HEXAD_AST_LIST(copy, attlist)));
   if (copy.is_from != 0) return std::make_unique<CopyFromPlan>(context, table, std::move(columns), std::move(options));
   return std::make_unique<CopyToPlan>(context, PlanTableRead(context, table, columns), std::move(options));

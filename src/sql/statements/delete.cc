@@ -60,6 +60,7 @@ std::unique_ptr<Plan> PlanDelete(Binder& binder, const ast::Delete& deletion) {
                       .columns = ColumnSet(table.columns.size()),
                       .locks_rows = true};
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(deletion, returning_list));
+  binder.RequirePrivileges(table, privilege::kDelete | binder.TakeColumnPrivileges());
   for (const Expression& expression : returning.expressions) CollectColumns(expression, request.columns);
   for (const Index& index : table.indexes) index.CollectColumns(request.columns);
   if (table.primary_key.is_referenced) table.primary_key.CollectColumns(request.columns);

@@ -358,6 +358,7 @@ void BindConflictTarget(Binder& binder, const PgQuery__InferClause& target, cons
       conflict.target_keys.push_back(MakeExpression(ExpressionKind::kColumn, table.columns[column].type, column));
     }
   }
+  binder.RequirePrivileges(table, privilege::kSelect);
   conflict.target_predicate = binder.BindCondition(target.where_clause, "WHERE");
 }
 
@@ -369,6 +370,7 @@ ConflictClause BindConflictClause(Binder& binder, const ast::OnConflict* clause,
     if (clause->infer == nullptr) {
       throw Error(sql_state::kSyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
+    binder.RequirePrivileges(table, privilege::kUpdate);
     binder.AddToScope(table, "excluded");
     conflict.assignments = binder.BindAssignments(HEXAD_AST_LIST(*clause, target_list), table);
     conflict.condition = binder.BindCondition(clause->where_clause, "WHERE");
@@ -393,9 +395,11 @@ std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert) {
 std::unique_ptr<Plan> PlanInsert(Binder& binder, const ast::Insert& insert, const Table& table,
                                  std::shared_ptr<InsertSource> source) {
   ValuesList values = BindValues(binder, insert, table, std::move(source));
+  binder.TakeColumnPrivileges();
   binder.AddToScope(table, *insert.relation);
   ConflictClause conflict = BindConflictClause(binder, insert.on_conflict_clause, table);
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(insert, returning_list));
+  binder.RequirePrivileges(table, privilege::kInsert | binder.TakeColumnPrivileges());
   return std::make_unique<InsertPlan>(binder.GetContext(), table, std::move(values), std::move(conflict),
                                       std::move(returning));
 }

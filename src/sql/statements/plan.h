@@ -120,6 +120,8 @@ class Plan {
   std::shared_ptr<const Catalog> catalog;
   // Replaces `table` and `catalog` in a plan of sql/executor.
   std::vector<TableUse> table_uses;
+  // Checked before each execution, so that they do not depend on the role that planned.
+  std::vector<PrivilegeRequirement> requirements;
   // What else the names in the statement depend on, for the session that made the plan.
   CatalogStamp catalog_stamp;
 

@@ -1,6 +1,7 @@
 // The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE and
 // UNLISTEN.
 #include "absl/cleanup/cleanup.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/row_buffer.h"
 
@@ -16,7 +17,8 @@ class ShowPlan final : public Plan {
   ShowPlan(ExecutionContext& context, std::string_view name)
       : Plan(StatementClass::kSession, "SHOW", /*has_row_count=*/false), context_(context), name_(name) {
     returns_rows = true;
-    result_columns = {{std::string(IsCustomSetting(name) ? name : GetSettingName(FindSetting(name))), {TypeId::kText}}};
+    result_columns = {{std::string(IsCustomSetting(name) || name == "role" ? name : GetSettingName(FindSetting(name))),
+                       {TypeId::kText}}};
   }
 
   Outcome Execute() override {
@@ -30,6 +32,16 @@ class ShowPlan final : public Plan {
   std::string_view name_;
 };
 
+void SetRole(const SessionState& session, const std::string& role, bool is_local) {
+  ExecutionContext& context = session.context;
+  if (role == "none" || role == context.session_options.user) return context.settings.SetRole("", is_local);
+  // Like LOCK TABLE, it takes no snapshot for the transaction.
+  session.block.BeginEngineTransaction();
+  context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline, {});
+  context.authorizer.CheckRoleChange(role);
+  context.settings.SetRole(role, is_local);
+}
+
 // An absent `text` resets the setting.
 void SetSetting(const SessionState& session, std::string_view name, std::optional<std::string_view> text,
                 bool is_local) {
@@ -42,10 +54,11 @@ void SetSetting(const SessionState& session, std::string_view name, std::optiona
   } else if (key == "transaction_deferrable") {
     // It affects only SERIALIZABLE transactions.
     if (text) ParseBooleanSetting(key, *text);
-  } else if (key == "role" || key == "session_authorization") {
-    const bool is_unchanged =
-        !text || text == session.context.session_options.user || (key == "role" && text == "none");
-    RejectFeatureIf(!is_unchanged, "changing the session's user");
+  } else if (key == "role") {
+    SetRole(session, std::string(text.value_or("none")), is_local);
+  } else if (key == "session_authorization") {
+    RejectFeatureIf(text && text != session.context.session_options.user, "changing the session's user");
+    settings.SetRole("", is_local);
   } else {
     settings.SetValue(name, text, is_local);
   }
@@ -137,7 +150,7 @@ void CheckSettingsSupported(const SessionState& session, const ParsedStatement& 
   const ast::Set& set = *root.variable_set_stmt;
   const ast::List arguments = HEXAD_AST_LIST(set, args);
   if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) return CheckTransactionModesSupported(arguments);
-  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) return;
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL || std::string_view(set.name) == "role") return;
 
   Settings& settings = session.context.settings;
   const absl::Cleanup restore_settings = [&settings, state = settings.GetState(),
@@ -219,6 +232,7 @@ std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardM
   if (mode == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return MakeCommand("DISCARD TEMP", [] {});
   return MakeCommand("DISCARD ALL", [session, discard_sequences] {
     session.block.CheckOutsideBlock("DISCARD ALL");
+    session.context.settings.SetRole("", /*is_local=*/false);
     session.context.settings.ResetAll();
     session.named_statements.clear();
     session.cursors.cursors.clear();

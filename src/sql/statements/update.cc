@@ -81,6 +81,7 @@ std::unique_ptr<Plan> PlanUpdate(Binder& binder, const ast::Update& update) {
   std::optional<Expression> filter = binder.BindCondition(update.where_clause, "WHERE");
   OutputList returning = binder.BindOutputs(HEXAD_AST_LIST(update, returning_list));
   std::vector<Assignment> assignments = binder.BindAssignments(HEXAD_AST_LIST(update, target_list), table);
+  binder.RequirePrivileges(table, privilege::kUpdate | binder.TakeColumnPrivileges());
   return std::make_unique<UpdatePlan>(binder.GetContext(), table, std::move(filter), std::move(assignments),
                                       std::move(returning));
 }

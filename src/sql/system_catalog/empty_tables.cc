@@ -12,7 +12,6 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
      "amopmethod oid, amopsortfamily oid"},
     {2603, "pg_amproc",
      "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, amproc regproc"},
-    {1261, "pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool"},
     {2605, "pg_cast", "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char"},
     {2607, "pg_conversion",
      "oid oid, conname name, connamespace oid, conowner oid, conforencoding int4, contoencoding int4, conproc regproc, "

@@ -3,6 +3,7 @@
 
 #include "sql/catalog/sequence_state.h"
 #include "sql/catalog/system_views.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/system_catalog/definitions.h"
 #include "sql/system_catalog/system_table.h"
 #include "sql/types/array.h"
@@ -35,7 +36,8 @@ void ListClasses(RowList& rows) {
                     // Tools look for foreign keys only in such tables.
                     {"relhastriggers",
                      !table.foreign_keys.empty() || std::ranges::any_of(table.ListIndexes(), &Index::is_referenced)},
-                    {"relreplident", "d"}});
+                    {"relreplident", "d"},
+                    {"relacl", FormatAccessList(table.access, table.owner, privilege::kAllOfTable)}});
     for (const Index* index : table.ListIndexes()) {
       AddRelation(rows, index->oid, table.schema, index->name, table.owner, "i",
                   index->columns.size() + index->included_columns.size());
@@ -45,6 +47,7 @@ void ListClasses(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
     AddRelation(rows, oid, sequence.schema, sequence.name, sequence.owner, "S",
                 MakeSequenceView("", oid).columns.size());
+    rows.SetFields({{"relacl", FormatAccessList(sequence.access, sequence.owner, privilege::kAllOfSequence)}});
   }
 }
 
@@ -292,6 +295,7 @@ void ListSequenceParameters(RowList& rows) {
 
 void ListSequences(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
+    const bool is_readable = rows.context.authorizer.HasPrivilege(sequence, privilege::kUsage | privilege::kSelect);
     const engine::CounterState state = ReadSequenceState(rows.context, oid);
     rows.AddRow({{"schemaname", sequence.schema},
                  {"sequencename", sequence.name},
@@ -303,7 +307,7 @@ void ListSequences(RowList& rows) {
                  {"increment_by", sequence.increment},
                  {"cycle", sequence.cycles},
                  {"cache_size", sequence.cache_size},
-                 {"last_value", MakeOptionalValue(state.is_used, state.value)}});
+                 {"last_value", MakeOptionalValue(is_readable && state.is_used, state.value)}});
   }
 }
 

@@ -22,11 +22,8 @@ void ListSchemas(RowList& rows) {
     rows.AddRow({{"oid", schema.oid},
                  {"nspname", name},
                  {"nspowner", GetRoleOid(schema.owner.empty() ? kDatabaseOwnerRole : schema.owner)}});
-    if (schema.oid != kUserSchemaOid) continue;
-    // pg_dump emits nothing for these privileges, which are those of a new PostgreSQL database.
-    const std::string_view owner = schema.owner.empty() ? kDatabaseOwnerRole : schema.owner;
-    const std::array<Value, 2> privileges = {fmt::format("{0}=UC/{0}", owner), fmt::format("=U/{}", owner)};
-    rows.SetFields({{"nspacl", EncodeArray(TypeId::kTextArray, privileges)}});
+    rows.SetFields({{"nspacl", FormatAccessList(schema.access, schema.owner.empty() ? kDatabaseOwnerRole : schema.owner,
+                                                privilege::kAllOfSchema)}});
   }
 }
 
@@ -36,15 +33,26 @@ void ListDatabases(RowList& rows) {
 
 void ListTablespaces(RowList& rows) { rows.AddRow({{"oid", kDefaultTablespaceOid}, {"spcname", "pg_default"}}); }
 
+bool CanLogIn(const Catalog& catalog, std::string_view role) {
+  return role != kDatabaseOwnerRole && !catalog.roles.contains(role);
+}
+
+void ListRoleMembers(RowList& rows) {
+  for (const auto& [role, members] : rows.catalog->roles) {
+    for (const std::string& member : members)
+      rows.AddRow({{"roleid", GetRoleOid(role)}, {"member", GetRoleOid(member)}});
+  }
+}
+
 void ListRoles(RowList& rows) {
   for (const std::string& name : ListRoleNames(*rows.catalog, rows.context)) {
-    rows.AddRow({{"oid", GetRoleOid(name)}, {"rolname", name}, {"rolcanlogin", name != kDatabaseOwnerRole}});
+    rows.AddRow({{"oid", GetRoleOid(name)}, {"rolname", name}, {"rolcanlogin", CanLogIn(*rows.catalog, name)}});
   }
 }
 
 void ListUsers(RowList& rows) {
   for (const std::string& name : ListRoleNames(*rows.catalog, rows.context)) {
-    if (name != kDatabaseOwnerRole) rows.AddRow({{"usesysid", GetRoleOid(name)}, {"usename", name}});
+    if (CanLogIn(*rows.catalog, name)) rows.AddRow({{"usesysid", GetRoleOid(name)}, {"usename", name}});
   }
 }
 
@@ -99,6 +107,7 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
      "datctype text=C, daticulocale text, datcollversion text, datacl _text",
      ListDatabases},
     {1213, "pg_tablespace", "oid oid, spcname name, spcowner oid=10, spcacl _text, spcoptions _text", ListTablespaces},
+    {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool", ListRoleMembers},
     {12000, "pg_roles",
      "rolname name, rolsuper bool=f, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f, rolcanlogin bool, "
      "rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls "
@@ -142,14 +151,30 @@ Oid GetRoleOid(std::string_view owner) {
 
 std::vector<std::string> ListRoleNames(const Catalog& catalog, const ExecutionContext& context) {
   std::set<std::string_view> names = {kInitialUser, kDatabaseOwnerRole, context.session_options.user};
-  const auto add_owners = [&names](const auto& objects) {
-    for (const auto& [key, object] : objects) names.insert(GetOwnerName(object.owner));
+  const auto add_roles = [&names](const auto& objects) {
+    for (const auto& [key, object] : objects) {
+      names.insert(GetOwnerName(object.owner));
+      if constexpr (requires { object.access; }) {
+        for (const AccessList::Grant& grant : object.access.grants) names.insert(grant.grantee);
+      }
+    }
   };
-  add_owners(catalog.tables);
-  add_owners(catalog.sequences);
-  add_owners(catalog.enum_types);
-  add_owners(catalog.schemas);
+  add_roles(catalog.tables);
+  add_roles(catalog.sequences);
+  add_roles(catalog.enum_types);
+  add_roles(catalog.schemas);
+  for (const auto& [role, members] : catalog.roles) {
+    names.insert(role);
+    names.insert(members.begin(), members.end());
+  }
+  names.erase(kPublicRole);
   return {names.begin(), names.end()};
+}
+
+Value FormatAccessList(const AccessList& access, std::string_view owner, Privileges all_privileges) {
+  if (!access.is_explicit) return {};
+  const std::vector<std::string> items = access.FormatItems(GetOwnerName(owner), all_privileges);
+  return EncodeArray(TypeId::kTextArray, std::vector<Value>(items.begin(), items.end()));
 }
 
 }  // namespace hexad::sql

@@ -107,7 +107,9 @@ Oid GetSchemaOid(const Catalog& catalog, std::string_view schema);
 // An empty `owner` is the initial user.
 std::string_view GetOwnerName(std::string_view owner);
 Oid GetRoleOid(std::string_view owner);
-// The owners of objects, and the session's user.
+// The roles and their members, the owners and grantees of objects, and the session's user.
 std::vector<std::string> ListRoleNames(const Catalog& catalog, const ExecutionContext& context);
+// A value for relacl or nspacl.
+Value FormatAccessList(const AccessList& access, std::string_view owner, Privileges all_privileges);
 
 }  // namespace hexad::sql

@@ -1,0 +1,144 @@
+#include "sql/privileges/authorizer.h"
+
+#include <vector>
+
+#include "sql/privileges/audit_log.h"
+
+namespace hexad::sql {
+namespace {
+
+std::string FormatRefusal(std::string_view kind, std::string_view name, Privileges privileges) {
+  return fmt::format("{} {} {}", privileges == privilege::kOwnership ? "must be owner of" : "permission denied for",
+                     kind, name);
+}
+
+}  // namespace
+
+std::set<std::string, std::less<>> ListInheritedRoles(const RoleMembers& roles, std::string_view role) {
+  std::multimap<std::string_view, std::string_view> roles_by_member;
+  for (const auto& [name, members] : roles) {
+    for (const std::string& member : members) roles_by_member.emplace(member, name);
+  }
+  std::set<std::string, std::less<>> inherited_roles = {std::string(role), std::string(kPublicRole)};
+  for (std::vector<std::string_view> pending_roles = {role}; !pending_roles.empty();) {
+    auto [entry, end] = roles_by_member.equal_range(pending_roles.back());
+    for (pending_roles.pop_back(); entry != end; ++entry) {
+      if (inherited_roles.emplace(entry->second).second) pending_roles.push_back(entry->second);
+    }
+  }
+  return inherited_roles;
+}
+
+void Authorizer::UpdateRoles() {
+  const uint64_t generation = context_.catalog.GetGeneration();
+  if (generation == catalog_generation_ && current_role_ == GetCurrentRole()) return;
+  inherited_roles_ = ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, GetCurrentRole());
+  catalog_generation_ = generation;
+  current_role_ = GetCurrentRole();
+  ++version_;
+}
+
+uint64_t Authorizer::GetVersion() {
+  UpdateRoles();
+  return version_;
+}
+
+Privileges Authorizer::GetPrivileges(std::string_view owner, const AccessList& access) const {
+  // An object that records no owner belongs to the unrestricted users.
+  Privileges privileges = !owner.empty() && inherited_roles_.contains(owner) ? ~access.revoked_from_owner : 0;
+  for (const AccessList::Grant& grant : access.grants) {
+    if (inherited_roles_.contains(grant.grantee)) privileges |= grant.privileges;
+  }
+  return privileges;
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): UpdateRoles may free the originals.
+bool Authorizer::HasAnyPrivilege(std::string owner, AccessList access, Privileges privileges) {
+  UpdateRoles();
+  return (GetPrivileges(owner, access) & privileges) != 0;
+}
+
+bool Authorizer::HasPrivilege(const Table& table, Privileges privileges) {
+  return !IsRestricted() || HasAnyPrivilege(table.owner, table.access, privileges);
+}
+
+bool Authorizer::HasPrivilege(const Sequence& sequence, Privileges privileges) {
+  return !IsRestricted() || HasAnyPrivilege(sequence.owner, sequence.access, privileges);
+}
+
+bool Authorizer::MayShowValues(const Table& table) const {
+  return !IsRestricted() ||
+         (current_role_ == GetCurrentRole() && (GetPrivileges(table.owner, table.access) & privilege::kSelect) != 0);
+}
+
+template <typename Object>
+void Authorizer::CheckObject(std::string_view kind, const Object& object, const AccessList& access,
+                             Privileges privileges) {
+  if (!IsRestricted()) return;
+  const std::string schema = object.schema;
+  const std::string name = object.name;
+  const bool has_privilege = HasAnyPrivilege(object.owner, access, privileges);
+  CheckSchemaPrivilege(schema, privilege::kUsage);
+  if (!has_privilege) Refuse(FormatRefusal(kind, name, privileges));
+}
+
+void Authorizer::CheckPrivilege(const Table& table, Privileges privileges) {
+  CheckObject("table", table, table.access, privileges);
+}
+
+void Authorizer::CheckPrivilege(const Sequence& sequence, Privileges privileges) {
+  CheckObject("sequence", sequence, sequence.access, privileges);
+}
+
+void Authorizer::CheckOwnership(const EnumType& type) { CheckObject("type", type, {}, privilege::kOwnership); }
+
+void Authorizer::CheckSchemaPrivilege(std::string_view schema_name, Privileges privileges) {
+  if (!IsRestricted()) return;
+  const Schema* const schema = context_.catalog.FindSchema(schema_name);
+  if (schema == nullptr || !HasAnyPrivilege(schema->owner, schema->access, privileges))
+    Refuse(FormatRefusal("schema", schema_name, privileges));
+}
+
+void Authorizer::CheckRequirements(std::span<const PrivilegeRequirement> requirements) {
+  for (const auto& [table_key, privileges] : requirements) {
+    const std::shared_ptr<const Catalog> part = context_.catalog.GetPart(table_key);
+    const Table* const table = part->FindTable(table_key);
+    // A statement that only plans another, such as DECLARE, does not lock that one's tables.
+    if (table == nullptr) throw MakeUndefinedRelationError(SplitRelationKey(table_key));
+    for (Privileges flag = 1; flag <= privileges; flag <<= 1) {
+      if ((privileges & flag) != 0) CheckPrivilege(*table, flag);
+    }
+  }
+}
+
+void Authorizer::CheckMembership(std::string_view role) {
+  if (!IsRestricted()) return;
+  UpdateRoles();
+  if (!inherited_roles_.contains(role)) Refuse(fmt::format(R"(must be member of role "{}")", role));
+}
+
+void Authorizer::CheckUnrestricted(std::string_view action) const {
+  if (IsRestricted()) Refuse(fmt::format("permission denied to {}: that needs an unrestricted user", action));
+}
+
+bool Authorizer::IsKnownRole(const std::string& name) {
+  const SessionOptions& options = context_.session_options;
+  return name == options.user || context_.catalog.GetPart(kRolesKey)->roles.contains(name) ||
+         (options.has_user != nullptr && options.has_user(name));
+}
+
+void Authorizer::CheckRoleChange(const std::string& role) {
+  if (!IsKnownRole(role)) throw Error(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
+  const SessionOptions& options = context_.session_options;
+  if (options.is_restricted_user &&
+      !ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, options.user).contains(role)) {
+    Refuse(fmt::format(R"(permission denied to set role "{}")", role));
+  }
+}
+
+void Authorizer::Refuse(std::string_view message) const {
+  WriteAuditRecord(context_, "refusal", message);
+  throw Error(sql_state::kInsufficientPrivilege, "{}", message);
+}
+
+}  // namespace hexad::sql
