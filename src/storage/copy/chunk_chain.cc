@@ -32,6 +32,7 @@ void ChunkChain::AppendLink(const ChunkLocation& chunk) {
                                           ? ChainPoint::FromUncountedLsn(chunk.end).record_count
                                           : GetPointOfFirst(links_.size()).record_count + chunk.record_count;
   links_.push_back({chunk, total_redo_bytes, total_record_count, chunk.position});
+  tail_ = chunk.end;
 }
 
 void ChunkChain::AttachChunks() {
@@ -45,7 +46,15 @@ void ChunkChain::AttachChunks() {
 }
 
 void ChunkChain::AdvanceScl(WalPosition durable_position) {
-  while (durable_count_ < links_.size() && links_[durable_count_].chunk.position < durable_position) ++durable_count_;
+  if (scl_ == tail_) return;
+  size_t count = durable_count_;
+  while (count < links_.size() && links_[count].chunk.position < durable_position) ++count;
+  SetDurableCount(count);
+}
+
+void ChunkChain::SetDurableCount(size_t count) {
+  durable_count_ = count;
+  scl_ = GetEndOfFirst(count);
 }
 
 void ChunkChain::AdvanceBase(ChainPoint base) {
@@ -54,19 +63,24 @@ void ChunkChain::AdvanceBase(ChainPoint base) {
     is_contradicted_ = true;
     return;
   }
-  base_ = base.lsn;
-  if (base_ > GetTail()) {
+  if (base.lsn > GetTail()) {
     links_.clear();
     start_ = base;
+    tail_ = base.lsn;
     durable_count_ = 0;
     AttachChunks();
   }
-  durable_count_ = std::max(durable_count_, CountChunksUpTo(base_));
+  base_count_ = CountChunksUpTo(base.lsn);
+  base_ = base.lsn;
+  SetDurableCount(std::max(durable_count_, base_count_));
 }
 
 void ChunkChain::RemoveVoidChunks(absl::FunctionRef<bool(Lsn)> is_void) {
-  while (GetTail() > base_ && is_void(GetTail())) links_.pop_back();
-  durable_count_ = std::min(durable_count_, links_.size());
+  while (GetTail() > base_ && is_void(GetTail())) {
+    links_.pop_back();
+    tail_ = GetEndOfFirst(links_.size());
+  }
+  SetDurableCount(std::min(durable_count_, links_.size()));
   RemoveDetached([&](const ChunkLocation& chunk) { return is_void(chunk.end); });
 }
 
@@ -74,6 +88,7 @@ void ChunkChain::TrimStart(WalFileNumber first_file) {
   while (start_.lsn < base_ && GetWalFile(links_.front().oldest_position) < first_file) {
     start_ = GetPointOfFirst(1);
     links_.pop_front();
+    --base_count_;
     --durable_count_;
   }
 }
@@ -99,6 +114,7 @@ void ChunkChain::RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> sh
 size_t ChunkChain::CountChunksUpTo(Lsn lsn) const {
   if (lsn <= start_.lsn) return 0;
   if (lsn >= GetTail()) return links_.size();
+  if (lsn == base_) return base_count_;
   // The read points are near the tail, and each step of a search among all links would be a cache miss.
   size_t distance = 1;
   while (distance < links_.size() && links_[links_.size() - 1 - distance].chunk.end > lsn)

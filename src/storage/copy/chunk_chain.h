@@ -38,12 +38,12 @@ struct ChunkLocation {
 // durable. All four points are chunk ends, or Lsn().
 class ChunkChain {
  public:
-  explicit ChunkChain(ChainPoint base = {}) : start_(base), base_(base.lsn) {}
+  explicit ChunkChain(ChainPoint base = {}) : start_(base), base_(base.lsn), scl_(base.lsn), tail_(base.lsn) {}
 
   [[nodiscard]] Lsn GetStart() const { return start_.lsn; }
   [[nodiscard]] Lsn GetBase() const { return base_; }
-  [[nodiscard]] Lsn GetScl() const { return GetEndOfFirst(durable_count_); }
-  [[nodiscard]] Lsn GetTail() const { return GetEndOfFirst(links_.size()); }
+  [[nodiscard]] Lsn GetScl() const { return scl_; }
+  [[nodiscard]] Lsn GetTail() const { return tail_; }
   // The end of the first hole, if there are detached chunks.
   [[nodiscard]] std::optional<Lsn> GetHoleEnd() const;
 
@@ -109,14 +109,20 @@ class ChunkChain {
   }
   [[nodiscard]] Lsn GetEndOfFirst(size_t count) const { return GetPointOfFirst(count).lsn; }
   [[nodiscard]] size_t CountChunksUpTo(Lsn lsn) const;
+  void SetDurableCount(size_t count);
   void AppendLink(const ChunkLocation& chunk);
   void AttachChunks();
   void RemoveDetached(absl::FunctionRef<bool(const ChunkLocation&)> should_remove);
 
   ChainPoint start_;
   Lsn base_;
-  std::deque<Link> links_;
+  // The ends of the durable links and of all links. Passes over all copies then read no link, each a cache miss.
+  Lsn scl_;
+  Lsn tail_;
+  // The links up to the base, and up to the SCL.
+  size_t base_count_ = 0;
   size_t durable_count_ = 0;
+  std::deque<Link> links_;
   // By the end of the previous chunk.
   std::map<Lsn, ChunkLocation> detached_;
   // A lower bound, which RemoveDetached makes exact.
