@@ -25,6 +25,7 @@ hexad_add_library(daemon
     etcd/member_survey.cc
     etcd/mtu_fault_detector.cc
     etcd/raft_log.cc
+    etcd/shared_reads.cc
     etcd/start_rule.cc
     etcd/supervisor.cc
   PROTOS etcd/member_state.proto etcd/raft_records.proto

@@ -32,7 +32,7 @@ namespace hexad {
 namespace {
 
 constexpr Duration kShutdownTimeout = 10s;
-// A revocation must also reach the proxies, through a server, within 5 s. 600 nodes make 150 small reads a second.
+// A revocation must also reach the proxies, through a server, within 5 s.
 constexpr Duration kRevocationPeriod = 4s;
 // A rebuild of etcd may lack the changes of users in the last such period.
 constexpr Duration kMirrorPeriod = 1s;

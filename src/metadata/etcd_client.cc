@@ -29,40 +29,6 @@ std::string GetPrefixEnd(std::string prefix) {
   return prefix;
 }
 
-std::string EncodeTransaction(const KeyValueTransaction& transaction) {
-  Json comparisons = Json::array();
-  for (const KeyValueTransaction::Comparison& comparison : transaction.comparisons) {
-    comparisons.push_back({{"key", absl::Base64Escape(comparison.key)},
-                           {"target", "MOD"},
-                           {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(comparison.modified_revision)}});
-  }
-  Json success = Json::array();
-  for (const KeyValueTransaction::Write& write : transaction.writes) {
-    Json& request = success.emplace_back()[write.is_deletion ? "request_delete_range" : "request_put"];
-    request["key"] = absl::Base64Escape(write.key);
-    if (!write.is_deletion) {
-      request["value"] = absl::Base64Escape(write.value);
-    }
-  }
-  Json failure = Json::array();
-  for (const KeyValueTransaction::Read& read : transaction.reads) {
-    Json& request = success.emplace_back()["request_range"];
-    request["key"] = absl::Base64Escape(read.key);
-    if (read.is_prefix) {
-      request["range_end"] = absl::Base64Escape(GetPrefixEnd(read.key));
-    }
-    if (read.min_modified_revision > 0) {
-      request["min_mod_revision"] = std::to_string(read.min_modified_revision);
-    }
-    if (!transaction.comparisons.empty()) {
-      failure.push_back(success.back());
-    }
-  }
-  return Json{{"compare", std::move(comparisons)}, {"success", std::move(success)}, {"failure", std::move(failure)}}
-      .dump();
-}
-
 // The decoders throw on a malformed reply; DecodeReply converts that to a status.
 
 const Json& GetArray(const Json& object, const char* name) {
@@ -141,6 +107,40 @@ absl::StatusOr<EtcdGateway::Reply> PostTransaction(EtcdGateway& gateway, const K
 }
 
 }  // namespace
+
+std::string EncodeTransaction(const KeyValueTransaction& transaction) {
+  Json comparisons = Json::array();
+  for (const KeyValueTransaction::Comparison& comparison : transaction.comparisons) {
+    comparisons.push_back({{"key", absl::Base64Escape(comparison.key)},
+                           {"target", "MOD"},
+                           {"result", "EQUAL"},
+                           {"mod_revision", std::to_string(comparison.modified_revision)}});
+  }
+  Json success = Json::array();
+  for (const KeyValueTransaction::Write& write : transaction.writes) {
+    Json& request = success.emplace_back()[write.is_deletion ? "request_delete_range" : "request_put"];
+    request["key"] = absl::Base64Escape(write.key);
+    if (!write.is_deletion) {
+      request["value"] = absl::Base64Escape(write.value);
+    }
+  }
+  Json failure = Json::array();
+  for (const KeyValueTransaction::Read& read : transaction.reads) {
+    Json& request = success.emplace_back()["request_range"];
+    request["key"] = absl::Base64Escape(read.key);
+    if (read.is_prefix) {
+      request["range_end"] = absl::Base64Escape(GetPrefixEnd(read.key));
+    }
+    if (read.min_modified_revision > 0) {
+      request["min_mod_revision"] = std::to_string(read.min_modified_revision);
+    }
+    if (!transaction.comparisons.empty()) {
+      failure.push_back(success.back());
+    }
+  }
+  return Json{{"compare", std::move(comparisons)}, {"success", std::move(success)}, {"failure", std::move(failure)}}
+      .dump();
+}
 
 EtcdClient::EtcdClient(Environment& environment, EtcdClientOptions options)
     : environment_(environment),

@@ -48,6 +48,9 @@ struct EtcdMember {
   uint64_t cluster_id = 0;
 };
 
+// The body of the gateway's request.
+std::string EncodeTransaction(const KeyValueTransaction& transaction);
+
 // A KeyValueStore on etcd's v3 JSON gateway, over mutual TLS. Thread-safe; every method suspends.
 class EtcdClient final : public KeyValueStore {
  public:

@@ -11,8 +11,10 @@ absl::Status SaveRevocation(KeyValueStore& store, const std::string& holder_name
       .status();
 }
 
+KeyValueTransaction CreateRevocationRead() { return {.reads = {{kRevocationPrefix, true}}}; }
+
 absl::StatusOr<Revocations> ReadRevocations(KeyValueStore& store, TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, store.Execute({.reads = {{kRevocationPrefix, true}}}, deadline));
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, store.Execute(CreateRevocationRead(), deadline));
   Revocations revocations;
   for (const KeyValue& entry : result.reads[0]) {
     int64_t& unix_seconds = revocations[entry.key.substr(std::string_view(kRevocationPrefix).size())];

@@ -19,4 +19,7 @@ absl::StatusOr<Revocations> ReadRevocations(KeyValueStore& store, TimePoint dead
 // Reads all revocations into `authenticator`.
 absl::Status LoadRevocations(KeyValueStore& store, Authenticator& authenticator, TimePoint deadline);
 
+// The transaction of ReadRevocations.
+KeyValueTransaction CreateRevocationRead();
+
 }  // namespace hexad::metadata

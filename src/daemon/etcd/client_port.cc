@@ -14,6 +14,7 @@ namespace hexad {
 namespace {
 
 constexpr const char* kStatusPath = "/v3/maintenance/status";
+constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kMemberListPath = "/v3/cluster/member/list";
 // Paces the retries of hundreds of clients while etcd is down, and is too short to make one hedge.
 constexpr Duration kRefusalDelay = 100ms;
@@ -135,8 +136,14 @@ absl::StatusOr<HttpResponse> EtcdClientPort::ServeRequest(const HttpRequest& req
     if (!FetchHasLeader(deadline).value_or(false)) return absl::UnavailableError("the member has no leader");
     HEXAD_RETURN_IF_ERROR(ConfirmLeader(deadline));
   }
+  const auto forward_request = [&] {
+    return etcd_client_.SendRequest({request.method, request.target, "application/json", std::move(body)}, deadline);
+  };
+  // The gateway takes any body at another path for a request with default fields.
   absl::StatusOr<HttpResponse> response =
-      etcd_client_.SendRequest({request.method, request.target, "application/json", std::move(body)}, deadline);
+      request.target == kTransactionPath
+          ? shared_reads_.ServeRequest(request.body, kind == HolderKind::kStorage, forward_request)
+          : forward_request();
   if (!response.ok()) return absl::UnavailableError(response.status().message());
   return response;
 }

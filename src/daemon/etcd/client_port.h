@@ -4,6 +4,7 @@
 #include <string>
 
 #include "daemon/etcd/member_state.pb.h"
+#include "daemon/etcd/shared_reads.h"
 #include "runtime/host/files.h"
 #include "runtime/http.h"
 #include "runtime/metrics.h"
@@ -45,6 +46,7 @@ class EtcdClientPort {
   const StateHandler handle_state_request_;
   UnixSocketNetwork etcd_network_;
   HttpClient etcd_client_;
+  SharedReads shared_reads_;
   bool is_serving_ = false;
   std::string commit_index_;
   TimePoint last_commit_time_ = TimePoint::min();

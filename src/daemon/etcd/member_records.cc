@@ -49,8 +49,10 @@ std::vector<metadata::EtcdEndpoint> LoadConfiguredEndpoints(const Path& config_f
 
 }  // namespace
 
+metadata::KeyValueTransaction CreateMemberRecordRead() { return {.reads = {{std::string(kRecordPrefix), true}}}; }
+
 absl::StatusOr<MemberRecords> LoadMemberRecords(metadata::EtcdClient& etcd, TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(const auto result, etcd.Execute({.reads = {{std::string(kRecordPrefix), true}}}, deadline));
+  HEXAD_ASSIGN_OR_RETURN(const auto result, etcd.Execute(CreateMemberRecordRead(), deadline));
   MemberRecords records;
   for (const metadata::KeyValue& entry : result.reads[0]) {
     MemberRecord& record = records[entry.key.substr(kRecordPrefix.size())];

@@ -25,6 +25,9 @@ struct MemberRecord {
 // By the member's name.
 using MemberRecords = std::map<std::string, MemberRecord>;
 
+// The transaction of LoadMemberRecords.
+metadata::KeyValueTransaction CreateMemberRecordRead();
+
 // Those of the functions that take `etcd` suspend.
 
 absl::StatusOr<MemberRecords> LoadMemberRecords(metadata::EtcdClient& etcd, TimePoint deadline);

@@ -476,6 +476,7 @@ class Supervisor {
 
   [[noreturn]] void PollEtcdStatus() {
     while (true) {
+      const TimePoint old_commit_time = client_port_.GetLastCommitTime();
       const absl::StatusOr<bool> has_leader = client_port_.FetchHasLeader(GetTime() + kSurveyTimeout);
       // With the write in its raised term, a majority has stored all that was committed before.
       if (has_leader.ok() && state_.phase() == State::ADMITTED) {
@@ -486,7 +487,10 @@ class Supervisor {
         join_attempt_count_ = 0;
         FollowLog();
       }
-      state_.set_has_leader(has_leader.value_or(false) && client_port_.ConfirmLeader(GetTime() + kSurveyTimeout).ok());
+      // A commit shows as well as a read that the leader still has a majority, and costs no further messages.
+      const bool is_committing = state_.has_leader() && client_port_.GetLastCommitTime() > old_commit_time;
+      state_.set_has_leader(has_leader.value_or(false) &&
+                            (is_committing || client_port_.ConfirmLeader(GetTime() + kSurveyTimeout).ok()));
       Sleep(state_.has_leader() ? kStatusPeriod : kSurveyPeriod);
     }
   }
