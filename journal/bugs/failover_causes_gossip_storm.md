@@ -15,8 +15,8 @@ The remaining 0.35 s were the wait for enough data streams to satisfy I12. A dat
 until its connection is refused or it has been silent for `silence_timeout`, like any other. Commits need only the log's streams.
 
 **Result.** In one run the same two kills paused commits for 0.78 and 0.68 s, which still misses 0.5 s. The first recovery took 116 ms; the rest was not profiled.
-A site's return paused commits for 18 s in that run, and for at most 0.65 s in the earlier one, whose outage was shorter. That is not diagnosed. A guess is the same kind
-of storm: 8,000 returning copies each connect to one more peer every 25 ms until one answers.
+A site's return paused commits for 18 s in that run, and for at most 0.65 s in the earlier one, whose outage was shorter. That was
+[another storm](site_return_starves_writer.md).
 
 **Tests.** `OutagePauseTest.NodesDoNotAskEachOtherForTheChunksThatASuccessorDistributes`: 48 gossip rounds for 48 copies before, and none now.
 `OutagePauseTest.SuccessorCommitsBeforeItsDataStreamsAreConnected`.

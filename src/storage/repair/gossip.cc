@@ -84,6 +84,11 @@ bool HasSource(const SegmentCopy& copy, std::span<const PeerCopy> peers) {
          });
 }
 
+// The writer, or another round, has supplied all that this round was to fetch.
+bool HasReachedRoundTarget(const SegmentCopy& copy) {
+  return !IsIncomplete(copy) && copy.chain.GetTail() >= copy.gossip.GetRequiredLsn();
+}
+
 // The peers whose pages would extend the copy's chain.
 std::vector<PeerCopy> SelectPageSources(const SegmentCopy& copy, const QuorumRule& rule,
                                         std::span<const PeerCopy> peers) {
@@ -351,7 +356,9 @@ absl::StatusOr<pb::CompareCopiesReply> Gossip::CompareWithPeer(Peer& peer, const
     return is_needed ? send_request() : absl::CancelledError("the round has ended");
   }
   peer.is_connecting = true;
+  const TimePoint start_time = GetTime();
   auto reply = send_request();
+  if (reply.ok()) connection_pacer_.RecordConnection(GetTime() - start_time);
   peer.is_connecting = false;
   attempts.Release();
   return reply;
@@ -368,7 +375,6 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   const auto answers = std::make_shared<Answers>();
   pb::CompareCopiesRequest request;
   *request.mutable_progress() = store_.GetEpochs().GetProgress();
-  request.add_copies();
   // A node that is short of space keeps to chunks, whose fetch it can stop at any point.
   if (copy.HasPages() && (copy.state.IsFilling() || !store_.GetDiskSpace().IsReclaiming())) {
     pb::CatchUpRequest& catch_up = *request.mutable_catch_up();
@@ -376,34 +382,60 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
     catch_up.set_is_filling(copy.state.IsFilling());
     catch_up.set_accepts_deltas(DeltaPolicy(store_).CanWriteDeltas());
   }
-  const Duration hedge_delay = NeedsOneSource(copy) ? kConnectionHedgeDelay : 0ms;
-  Duration connection_delay{};
+  struct Candidate {
+    std::shared_ptr<Peer> peer;
+    size_t index;
+    pb::Copy member;
+  };
+  const auto ask_peer = [this, answers, request, segment = copy.segment](const Candidate& candidate) {
+    pb::CompareCopiesRequest peer_request = request;
+    *peer_request.add_copies() = CreateCopyReference(segment, candidate.member.id());
+    const auto reply = CompareWithPeer(*candidate.peer, candidate.member.site(), peer_request, answers->are_needed);
+    if (reply.ok()) store_.GetEpochs().AdoptProgress(reply->progress());
+    if (reply.ok() && reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
+      answers->peers.push_back({candidate.peer, candidate.index, reply->copies(0)});
+    }
+    --answers->pending_count;
+    answers->event.Notify();
+  };
+  std::vector<Candidate> unconnected;
   for (size_t count = 0; count < rule.GetMembers().size(); ++count) {
     // Copies start at different members, which spreads their requests over the sites.
     const size_t index = (copy.id / 2 + count) % rule.GetMembers().size();
     const pb::Copy& member = rule.GetMembers()[index];
-    const std::shared_ptr<Peer> peer = peers_.FindPeer(member.node());
-    if (peer == nullptr || (members & GetMemberBit(index)) == 0) continue;
-    *request.mutable_copies(0) = CreateCopyReference(copy.segment, member.id());
+    const Candidate candidate{peers_.FindPeer(member.node()), index, member};
+    if (candidate.peer == nullptr || (members & GetMemberBit(index)) == 0) continue;
     ++answers->pending_count;
-    const Duration delay =
-        NeedsConnection(*peer) ? std::exchange(connection_delay, connection_delay + hedge_delay) : 0ms;
-    Spawn([this, answers, request, peer, index, delay, site = member.site()] {
-      if (delay > 0ms) Sleep(delay);
-      if (!answers->are_needed) return;
-      const auto reply = CompareWithPeer(*peer, site, request, answers->are_needed);
-      if (reply.ok()) store_.GetEpochs().AdoptProgress(reply->progress());
-      if (reply.ok() && reply->copies_size() == 1 && reply->copies(0).status().state() != pb::COPY_FAILED) {
-        answers->peers.push_back({peer, index, reply->copies(0)});
-      }
-      --answers->pending_count;
-      answers->event.Notify();
-    });
+    if (NeedsConnection(*candidate.peer)) {
+      unconnected.push_back(candidate);
+    } else {
+      Spawn([ask_peer, candidate] { ask_peer(candidate); });
+    }
   }
+  // With the log segment, no commit waits for a data copy. The controller bounds the number of learners.
+  const bool is_paced =
+      UsesLogSegment(store_.GetEpochs().GetVolumeEpoch()) && copy.segment != kLogSegment && !copy.state.IsFilling();
+  if (is_paced) {
+    // A peer in the same site has probably missed the same chunks.
+    std::ranges::stable_partition(unconnected,
+                                  [&](const Candidate& candidate) { return candidate.member.site() != options_.site; });
+  }
+  const Duration hedge_delay = NeedsOneSource(copy) ? kConnectionHedgeDelay : 0ms;
+  const bool awaits_connected_peers = is_paced && unconnected.size() < answers->pending_count;
+  Spawn([=, this] {
+    for (bool is_hedge = awaits_connected_peers; const Candidate& candidate : unconnected) {
+      if (std::exchange(is_hedge, true) && hedge_delay > 0ms) Sleep(hedge_delay);
+      if (is_paced)
+        connection_pacer_.WaitForTurn([&] { return answers->are_needed && NeedsConnection(*candidate.peer); });
+      if (!answers->are_needed) return;
+      Spawn([ask_peer, candidate] { ask_peer(candidate); });
+    }
+  });
 
   // Once there are enough, the others get a moment longer, since a transfer is faster with more sources.
   TimePoint deadline = kNoDeadline;
   while (answers->pending_count > 0 && !HasSource(copy, answers->peers) && GetTime() < deadline) {
+    if (is_paced && HasReachedRoundTarget(copy)) break;
     if (deadline == kNoDeadline && HasEnoughPeers(copy, rule, answers->peers)) {
       deadline = GetTime() + options_.min_gossip_retry_delay;
     }

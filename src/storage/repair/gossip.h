@@ -10,6 +10,7 @@
 #include "storage/copy/log_trimmer.h"
 #include "storage/pages/materializer.h"
 #include "storage/repair/catch_up_throttle.h"
+#include "storage/repair/connection_pacer.h"
 #include "storage/repair/delta_transfer.h"
 #include "storage/repair/page_transfer.h"
 #include "storage/repair/peer_directory.h"
@@ -81,6 +82,7 @@ class Gossip {
   DeltaTransfer delta_transfer_;
   LogTrimmer log_trimmer_{store_};
   std::map<std::string, Semaphore> connection_attempts_by_site_;
+  ConnectionPacer connection_pacer_{store_.GetEnvironment()};
   size_t idle_period_count_ = 0;
   // Of the last request with NodeStatusRequest.has_all_catch_up_targets.
   TimePoint target_list_time_ = TimePoint::min();

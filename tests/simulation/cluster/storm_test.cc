@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "controller/controller.pb.h"
@@ -193,6 +194,53 @@ TEST_F(StormTest, SiteReturnsAndLogOnlyVotersLeaveWithoutPausingCommits) {
     SetSiteIsolated(false);
     CommitUntilVoterCount(6, 30s);
     EXPECT_EQ(FetchClusterStatus().lagging_copy_count(), 0);
+  });
+}
+
+// The parameter is the CPU time of each side of a handshake, in microseconds.
+class SiteReturnStormTest : public StormTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(HandshakeTimes, SiteReturnStormTest, testing::Values(1000, 4000));
+
+TEST_P(SiteReturnStormTest, PeerHandshakesLeaveMostOfSharedProcessorToCommits) {
+  configuration_.log_nodes_per_site = 3;
+  RunTest([&] {
+    const auto set_site_cut_off = [&](bool is_cut_off) {
+      SetSiteIsolated(is_cut_off);
+      cluster_->SetLinksBlocked({&writer_->GetMachine()}, cluster_->ListMachinesInSite("c"), is_cut_off);
+    };
+    Sleep(2s);
+    set_site_cut_off(true);
+    CommitUntil([end_time = GetTime() + 4s] { return GetTime() > end_time; }, 10s);
+
+    const auto processor = std::make_shared<SimulatedProcessor>();
+    processor->handshake_time = GetParam() * 1us;
+    processor->loop_run_time = 2us;
+    std::set<std::string> node_names;
+    for (Machine* node : cluster_->GetNodes()) {
+      if (std::ranges::count(cluster_->GetLogNodes(), node) > 0) continue;
+      node->processor = processor;
+      node_names.insert(node->name);
+    }
+    std::map<int64_t, size_t> connection_counts_by_second;
+    size_t connection_count = 0;
+    cluster_->GetSimulator().GetNetwork().SetConnectObserver(
+        [&](const Host& source, const std::string& address, bool is_start) {
+          if (!is_start || !node_names.contains(source.name)) return;
+          if (!node_names.contains(address.substr(0, address.find(':')))) return;
+          ++connection_counts_by_second[cluster_->GetSimulator().GetTime() / 1s];
+          ++connection_count;
+        });
+    set_site_cut_off(false);
+    CommitUntil([&] { return FetchClusterStatus().lagging_copy_count() > 0; }, 5s);
+    CommitUntil([&] { return FetchClusterStatus().lagging_copy_count() == 0; }, 30s);
+    cluster_->GetSimulator().GetNetwork().SetConnectObserver(nullptr);
+
+    for (const auto& [second, count] : connection_counts_by_second) {
+      EXPECT_LT(2 * processor->handshake_time * count / 1ms, 500) << "in second " << second;
+    }
+    // Each returning node needs at most one source for each copy, and a source serves several.
+    EXPECT_LT(connection_count, kNodesPerSite * 30);
   });
 }
 

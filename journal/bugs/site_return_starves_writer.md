@@ -1,0 +1,30 @@
+# A site's return starved the writer with TLS handshakes
+
+**Found by** `scripts/bench outage --nodes 600 --data /dev/shm`, at 250,000 row changes/s on one machine: no commit for 18 s, 2,265 refusals and a failover.
+
+**Method.** The same cluster on an idle machine of 32 cores. A site was paused for 25 s, and `perf record -a` covered the 18 s after its return. Each row is one run.
+
+| Gossip's connections | Longest pause | p99 of the whole load | Cores in the nodes' handshakes | Connections/s | Idle cores |
+|---|---|---|---|---|---|
+| Three at a time to each site, and one more peer every 25 ms | 20 s, with refusals | 24 s | 13, rising to 19 | 2,700 | 0 |
+| Spaced by 16 times their duration | 50 ms | 1,036 ms | 4, after 11 in the first 1.5 s | 450 | 3 |
+| By 64 times | 129 ms | 476 ms | 2, after 10 | 230 | 7 |
+
+**Cause.** With 600 nodes, nearly each of a node's 40 copies has other peers, so the site needs 8,000 connections at about 8 ms of CPU each, with cold caches. The limits
+allowed 1,800 at once. They slowed each other beyond the hedging delay, so every copy tried all five peers, and then beyond the timeout of 1 s, so the attempts were repeated.
+The writer's threads got their fair share among hundreds: from 5 cores to under 0.5. After 4.6 s the controllers declared the nodes down, and the writer lost its lease.
+Every limit was a count or a fixed time, and so none tightened under overload.
+
+**Fix.** With the log segment, no commit waits for a data copy, so its connections can wait.
+
+- `ConnectionPacer` spaces a node's attempts by 32 times their recent duration, and at most 1 s. So about one node in 32 is in a handshake, on any machine. Since a copy
+  needs a connection before it can fetch, that paces the fetches too. In a small cluster the first few connections serve every copy.
+- The turns have jitter. Without it the simulated nodes stayed in step, measured each other's bursts, and needed 27 s instead of 19.
+- A copy asks its connected peers first, and the one in its own site last. Its round ends as soon as the writer has supplied what it lacked.
+
+Learners and log copies are not paced: commits may wait for them, and there are few.
+
+**Cost.** The site is complete after about 8,000 / 300 = 27 s on that machine (calculated), however short the outage was.
+
+**Test.** `SiteReturnStormTest`, with 60 nodes on one simulated core. In the worst second, handshakes of 1 and 4 ms take 19% and 34% of it. Before, they took 86% and all of
+it, with 1,050 to 1,100 connections instead of 470.
