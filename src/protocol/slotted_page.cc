@@ -33,11 +33,22 @@ static_assert(sizeof(Slot) == kSlotBytes);
 constexpr Slot kEmptySlot{kPagePayloadBytes, 0};
 
 char* GetSlotAddress(Page& page, size_t index) { return page.payload.data() + kSlotArrayOffset + index * kSlotBytes; }
-Header LoadHeader(const Page& page) { return LoadPayloadInteger<Header>(page, 0); }
+// Field by field, because a compiler copies a struct of six bytes through the stack, which stalls the processor.
+Header LoadHeader(const Page& page) {
+  return {LoadPayloadInteger<uint16_t>(page, 0), LoadPayloadInteger<uint16_t>(page, 2),
+          LoadPayloadInteger<uint16_t>(page, 4)};
+}
 Slot LoadSlot(const Page& page, size_t index) {
   return LoadPayloadInteger<Slot>(page, kSlotArrayOffset + index * kSlotBytes);
 }
-void StoreHeader(Page& page, Header header) { std::memcpy(page.payload.data(), &header, sizeof(header)); }
+void StoreHeader(Page& page, const Header& header) {
+  const auto store = [&](size_t offset, uint16_t field) {
+    std::memcpy(page.payload.data() + offset, &field, sizeof(field));
+  };
+  store(0, header.cell_count);
+  store(2, header.heap_bytes);
+  store(4, header.dead_bytes);
+}
 void StoreSlot(Page& page, size_t index, Slot slot) { std::memcpy(GetSlotAddress(page, index), &slot, sizeof(slot)); }
 
 // Rewrites the heap in slot order, without dead bytes.

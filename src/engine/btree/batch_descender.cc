@@ -53,7 +53,7 @@ bool IsParentUnchanged(const Descent& descent) {
 
 }  // namespace
 
-BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view key) {
+inline BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view key) {
   constexpr size_t kWordBytes = sizeof(uint64_t);
   const size_t size = std::min(key.size(), kHeadBytes);
   if (size >= kWordBytes) {
@@ -76,12 +76,7 @@ BatchDescender::KeyHead BatchDescender::LoadCellHead(const Page& node, size_t in
   return LoadPaddedHead(GetUncheckedKey(GetCellAddress(node, index)));
 }
 
-void BatchDescender::AddDescent(Descent& descent) {
-  Search& search = searches_.emplace_back();
-  search.head = LoadHead(descent.key);
-  search.descent = &descent;
-  search.is_rightmost = descent.parent == nullptr;
-}
+void BatchDescender::AddDescent(Descent& descent) { searches_.emplace_back(descent, LoadHead(descent.key)); }
 
 [[gnu::flatten]] void BatchDescender::RunDescents(BufferPool& pool, LoopIndex loop) {
   ABSL_ANNOTATE_IGNORE_READS_BEGIN();
@@ -173,7 +168,8 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   if (!IsParentUnchanged(descent)) {
     descent.state = State::kFinished;
   } else if (CoversKey(leaf.GetPage(), descent.key)) {
-    FinishDescent(descent, LeafHint(leaf, GetPartialPosition(leaf.GetPage())), leaf.GetPage());
+    descent.hint.SetLeaf(leaf, GetPartialPosition(leaf.GetPage()));
+    FinishDescent(descent, leaf.GetPage());
   } else {
     descent.state = State::kMissing;
   }
@@ -274,22 +270,27 @@ void BatchDescender::PredictPositionInChild(Search& search, size_t child_index) 
 
 void BatchDescender::LeaveLeaf(BufferPool& pool, LoopIndex loop, Search& search) {
   Descent& descent = *search.descent;
-  const CellPosition position{static_cast<uint16_t>(search.begin), search.is_match};
-  const LeafHint hint(*search.frame, search.structure_version, search.node->lsn, position);
+  const Lsn page_lsn = search.node->lsn;
   if (search.frame->IsOptimisticReadValid(search.latch_version)) [[likely]] {
-    return FinishDescent(descent, hint, *search.node);
+    descent.hint.frame = search.frame;
+    descent.hint.structure_version = search.structure_version;
+    descent.hint.latch_version = search.latch_version;
+    descent.hint.page_lsn = page_lsn;
+    descent.hint.position = {static_cast<uint16_t>(search.begin), search.is_match};
+    return FinishDescent(descent, *search.node);
   }
   // A leaf that every transaction changes would fail each attempt without a latch.
   RecordProbe("engine.leaf_changed_during_search");
   const SharedLatch leaf = pool.TryLatchShared(*search.frame, descent.page_id, loop);
-  if (!leaf || !hint.IsValid()) return;
-  FinishDescent(descent, LeafHint(leaf, SearchCells(leaf.GetPage(), descent.key)), leaf.GetPage());
+  if (!leaf || search.frame->structure_version != search.structure_version) return;
+  descent.hint.SetLeaf(leaf, SearchCells(leaf.GetPage(), descent.key));
+  FinishDescent(descent, leaf.GetPage());
 }
 
-void BatchDescender::FinishDescent(Descent& descent, const LeafHint& hint, const Page& leaf) {
+void BatchDescender::FinishDescent(Descent& descent, const Page& leaf) {
   descent.state = State::kFinished;
-  descent.hint = hint;
-  descent.cell = hint.position.is_match ? GetCellAddress(leaf, hint.position.index) : PredictNextCell(leaf);
+  const CellPosition position = descent.hint.position;
+  descent.cell = position.is_match ? GetCellAddress(leaf, position.index) : PredictNextCell(leaf);
   PrefetchCell(descent.cell);
 }
 

@@ -18,6 +18,8 @@ namespace hexad::engine {
 struct Descent {
   enum class State : uint8_t { kRunning, kMissing, kFinished };
 
+  Descent(std::string_view search_key, PageId root) : key(search_key), page_id(root) {}
+
   // At most kMaxKeyBytes.
   std::string_view key;
   // The next node. In the state kMissing it has to be loaded, after which the descent can run again.
@@ -48,7 +50,10 @@ class BatchDescender {
 
   // A descent's binary search of its current node.
   struct Search {
-    KeyHead head = 0;
+    Search(Descent& searching_descent, KeyHead key_head)
+        : head(key_head), descent(&searching_descent), is_rightmost(descent->parent == nullptr) {}
+
+    KeyHead head;
     const Page* node = nullptr;
     // The cell at `pivot`, which has been prefetched.
     const char* pivot_cell = nullptr;
@@ -58,7 +63,7 @@ class BatchDescender {
     int32_t pivot = 0;
     // How far the next pivot may be from this one. Zero without a predicted position.
     int32_t max_step = 0;
-    Descent* descent = nullptr;
+    Descent* descent;
     Frame* frame = nullptr;
     uint64_t latch_version = 0;
     uint64_t structure_version = 0;
@@ -68,7 +73,7 @@ class BatchDescender {
     uint8_t level = 0;
     bool is_match = false;
     // No node of this level follows the current one.
-    bool is_rightmost = true;
+    bool is_rightmost;
   };
 
   static KeyHead LoadHead(std::string_view key);
@@ -91,7 +96,8 @@ class BatchDescender {
   static void LeaveInnerNode(BufferPool& pool, Search& search);
   static void PredictPositionInChild(Search& search, size_t child_index);
   static void LeaveLeaf(BufferPool& pool, LoopIndex loop, Search& search);
-  static void FinishDescent(Descent& descent, const LeafHint& hint, const Page& leaf);
+  // The descent has its hint.
+  static void FinishDescent(Descent& descent, const Page& leaf);
 
   std::vector<Search> searches_;
   // Memory for the subsets of `searches_`.

@@ -37,10 +37,16 @@ std::string EncodeDroppedTree(const DroppedTree& tree) {
   return std::string(EncodePageId(tree.root)).append(tree.may_have_overflow_pages ? "" : kNoOverflowSuffix);
 }
 
+bool TreeDirectory::RootCache::TryAddRecentTree(TreeId tree) {
+  const auto entry = roots.find(tree);
+  if (entry != roots.end()) recent_trees[tree % recent_trees.size()] = {tree, entry->second};
+  return entry != roots.end();
+}
+
 std::optional<PageId> TreeDirectory::FindRoot(SnapshotReader& reader, TreeId tree, Lsn snapshot) {
   RootCache& cache = caches_[reader.GetLoop()];
   if (tree <= kCatalogTree || snapshot >= cache.schema_lsn) {
-    if (const std::optional<PageId> root = FindCachedRoot(reader.GetLoop(), tree)) return root;
+    if (const PageId root = FindCachedRoot(reader.GetLoop(), tree); root != kReservedPage) return root;
   }
   // Who uses a tree has observed the catalog entry that names it.
   const UnobservedReadScope unobserved_reads(reader);
@@ -71,7 +77,7 @@ void TreeDirectory::OpenForWriting(SnapshotReader& reader, Lsn snapshot) {
 }
 
 std::optional<PageId> TreeDirectory::FindLatestRoot(SnapshotReader& reader, TreeId tree) {
-  if (const std::optional<PageId> root = FindCachedRoot(reader.GetLoop(), tree)) return root;
+  if (const PageId root = FindCachedRoot(reader.GetLoop(), tree); root != kReservedPage) return root;
   Snapshot snapshot(snapshots_);
   snapshot.Acquire(reader.GetLoop(), snapshots_.GetSchemaLsn());
   return FindRoot(reader, tree, snapshot.GetLsn());

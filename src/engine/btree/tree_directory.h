@@ -42,17 +42,15 @@ class TreeDirectory {
  public:
   TreeDirectory(SnapshotManager& snapshots, TreeWriter& writer) : snapshots_(snapshots), writer_(writer) {}
 
-  // The root of a live tree in the latest schema, if `loop` has looked it up before.
-  std::optional<PageId> FindCachedRoot(LoopIndex loop, TreeId tree) {
+  // The root of a live tree in the latest schema, if `loop` has looked it up before, or else kReservedPage. An
+  // optional would pass through memory.
+  PageId FindCachedRoot(LoopIndex loop, TreeId tree) {
     if (tree <= kCatalogTree) return tree == kCatalogTree ? kCatalogRootPage : kDirectoryRootPage;
     RootCache& cache = caches_[loop];
-    if (cache.schema_lsn != snapshots_.GetSchemaLsn()) return std::nullopt;
-    TreeLocation& recent = cache.recent_trees[tree % cache.recent_trees.size()];
-    if (recent.tree == tree) return recent.root;
-    const auto entry = cache.roots.find(tree);
-    if (entry == cache.roots.end()) return std::nullopt;
-    recent = {tree, entry->second};
-    return entry->second;
+    if (cache.schema_lsn != snapshots_.GetSchemaLsn()) return kReservedPage;
+    const TreeLocation& recent = cache.recent_trees[tree % cache.recent_trees.size()];
+    if (recent.tree != tree && !cache.TryAddRecentTree(tree)) return kReservedPage;
+    return recent.root;
   }
   std::optional<PageId> FindRoot(SnapshotReader& reader, TreeId tree, Lsn snapshot);
   static std::vector<TreeLocation> ListTrees(SnapshotReader& reader, TreeState state, Lsn snapshot);
@@ -71,6 +69,9 @@ class TreeDirectory {
 
  private:
   struct RootCache {
+    // Returns false if `roots` lacks `tree`.
+    bool TryAddRecentTree(TreeId tree);
+
     Lsn schema_lsn;
     absl::flat_hash_map<TreeId, PageId> roots;
     // Some entries of `roots`, which are found without hashing.

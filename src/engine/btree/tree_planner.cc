@@ -79,7 +79,7 @@ void TreePlanner::DescribeLeaves(std::span<const TreeWrite> writes) {
   if (leaf != nullptr) DescribeNode(*leaf, writes.back());
 }
 
-Frame& TreePlanner::LatchLeaf(const TreeWrite& tree_write, Frame* held_leaf) {
+inline Frame& TreePlanner::LatchLeaf(const TreeWrite& tree_write, Frame* held_leaf) {
   const LeafHint& hint = tree_write.hint;
   for (SpinWait spin_wait; hint.IsValid(); write_->WaitForLatch(spin_wait)) {
     if (hint.frame == held_leaf) return *held_leaf;
@@ -93,7 +93,7 @@ Frame& TreePlanner::LatchLeaf(const TreeWrite& tree_write, Frame* held_leaf) {
   return LatchNodeExclusive(*pool_, *write_, tree_write.root, tree_write.key, 0, held_leaf);
 }
 
-void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, LeafEntry entry) {
+inline void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, LeafEntry entry) {
   const Page& page = *leaf.page;
   // Storage nodes would apply a wrong index without noticing.
   HEXAD_CHECK(CoversKey(page, entry.key), "a partial page would be changed for another key");
@@ -102,7 +102,7 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
     // Any stamp is correct. This one seldom repeats that of an earlier entry with this key.
     const auto stamp = static_cast<Stamp>(page.lsn.GetCounter());
     if (!tree_write.is_erase)
-      edits_.push_back({Kind::kInsert, position.index, BuildLeafCell(node_arena_, entry, stamp)});
+      edits_.emplace_back(Kind::kInsert, position.index, BuildLeafCell(node_arena_, entry, stamp));
     return;
   }
   const std::string_view old_cell = GetCell(page, position.index);
@@ -112,9 +112,9 @@ void TreePlanner::AddLeafEdit(const Frame& leaf, const TreeWrite& tree_write, Le
   const auto stamp = static_cast<Stamp>(GetStamp(old_cell) + 1);
   if (tree_write.erasure != Erasure::kNone || stamp == 0) stamp_resets_.push_back(&tree_write);
   if (tree_write.is_erase) {
-    edits_.push_back({Kind::kRemove, position.index});
+    edits_.emplace_back(Kind::kRemove, position.index);
   } else {
-    edits_.push_back({Kind::kReplace, position.index, BuildLeafCell(node_arena_, entry, stamp)});
+    edits_.emplace_back(Kind::kReplace, position.index, BuildLeafCell(node_arena_, entry, stamp));
   }
 }
 

@@ -56,13 +56,16 @@ Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std
 // Remembers where a key was found, so that the commit need not search again.
 struct LeafHint {
   LeafHint() = default;
-  LeafHint(const SharedLatch& leaf, CellPosition cell_position)
-      : frame(&leaf.GetFrame()),
-        structure_version(frame->structure_version.load(std::memory_order_relaxed)),
-        page_lsn(leaf.GetPage().lsn),
-        position(cell_position) {}
-  LeafHint(Frame& leaf, uint64_t leaf_structure_version, Lsn leaf_lsn, CellPosition cell_position)
-      : frame(&leaf), structure_version(leaf_structure_version), page_lsn(leaf_lsn), position(cell_position) {}
+  LeafHint(const SharedLatch& leaf, CellPosition cell_position) { SetLeaf(leaf, cell_position); }
+
+  // Faster than assigning a temporary, whose fields the processor cannot forward to the wider loads of a copy.
+  void SetLeaf(const SharedLatch& leaf, CellPosition cell_position) {
+    frame = &leaf.GetFrame();
+    structure_version = frame->structure_version.load(std::memory_order_relaxed);
+    latch_version = leaf.GetVersion();
+    page_lsn = leaf.GetPage().lsn;
+    position = cell_position;
+  }
 
   // True if `frame` is still the key's leaf. Stays true while the caller holds its latch.
   [[nodiscard]] bool IsValid() const { return frame != nullptr && frame->structure_version == structure_version; }
@@ -74,6 +77,8 @@ struct LeafHint {
 
   Frame* frame = nullptr;
   uint64_t structure_version = 0;
+  // The frame is unchanged as long as its latch has this version.
+  uint64_t latch_version = 0;
   // `position` holds as long as the page has this LSN.
   Lsn page_lsn;
   CellPosition position;

@@ -193,7 +193,7 @@ size_t TreeWriter::LocateCachedLeaves(std::span<TreeWrite> writes, LoopIndex loo
     TreeWrite& write = writes[write_count];
     if (write.hint.IsValid()) continue;
     located_writes[descents.size()] = &write;
-    descents.push_back({.key = write.key, .page_id = write.root});
+    descents.emplace_back(write.key, write.root);
   }
   if (descents.size() < kMinBatchDescentCount) return write_count;
   for (Descent& descent : descents) descenders_[loop].AddDescent(descent);

@@ -19,6 +19,7 @@ struct UndoEntry {
 namespace {
 
 constexpr size_t kChunkBytes = size_t{32} << 10;
+constexpr size_t kPrefetchDistanceBytes = 8 * kCacheLineBytes;
 constexpr size_t kMaxFreeChunkCount = 64;
 // Bounds how long a reader keeps a page's latch.
 constexpr size_t kMaxRollbackEntryCount = 4096;
@@ -43,6 +44,7 @@ const UndoEntry* UndoLog::AppendEntry(LoopIndex loop, Lsn lsn, Lsn previous_lsn,
   std::unique_ptr<Chunk>& chunk = states_[loop].open_chunk;
   if (chunk == nullptr || chunk->used_bytes + size > kChunkBytes) chunk = ExchangeChunk(std::move(chunk));
   char* const address = chunk->bytes.data() + chunk->used_bytes;
+  PrefetchLineToWrite(address + kPrefetchDistanceBytes);
   chunk->used_bytes += size;
   chunk->max_lsn = std::max(chunk->max_lsn, lsn);
   std::copy(operations.begin(), operations.end(), address + sizeof(UndoEntry));

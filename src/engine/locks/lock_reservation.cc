@@ -56,7 +56,8 @@ RowLocks::Acquisition LockReservation::AcquireLock(uint64_t hash, const LockWait
     return RowLocks::Acquisition::kAcquired;
   }
   if (reserved_hash_) {
-    if (const auto acquisition = locks_.TryAcquireLock(owner_, hash)) return *acquisition;
+    const RowLocks::Acquisition acquisition = locks_.TryAcquireLock(owner_, hash);
+    if (acquisition != RowLocks::Acquisition::kHeldByOther) return acquisition;
     Release();
   }
   return locks_.AcquireLock(owner_, hash, limits, handle_wakeup);

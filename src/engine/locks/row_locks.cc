@@ -136,7 +136,10 @@ TimePoint RowLocks::BeginTransaction(LockOwner& owner, LoopIndex loop) {
   return now;
 }
 
-void RowLocks::PrefetchLock(uint64_t hash) const { PrefetchLineToWrite(&GetShard(hash)); }
+void RowLocks::PrefetchLock(uint64_t hash) const {
+  PrefetchLineToWrite(&GetShard(hash));
+  PrefetchLine(&recorded_commits_[hash % recorded_commits_.size()]);
+}
 
 void RowLocks::PrefetchHolders(const HashBatch& hashes) const {
   for (const uint64_t hash : hashes) PrefetchLine(&GetShard(hash));
@@ -152,7 +155,8 @@ void RowLocks::PrefetchHolders(const HashBatch& hashes) const {
 
 RowLocks::Acquisition RowLocks::AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits,
                                             WakeupHandler handle_wakeup) {
-  if (const std::optional<Acquisition> acquisition = TryAcquireLock(owner, hash)) return *acquisition;
+  const Acquisition acquisition = TryAcquireLock(owner, hash);
+  if (acquisition != Acquisition::kHeldByOther) return acquisition;
   if (limits.lock_timeout != kNoWaitLockTimeout ||
       !TryAcquireAfterProvisionalHolders(owner, hash, limits.statement_deadline)) {
     WaitForLock(owner, hash, limits, handle_wakeup);
@@ -174,13 +178,12 @@ bool RowLocks::TryAcquireAfterProvisionalHolders(LockOwner& owner, uint64_t hash
   return false;
 }
 
-std::optional<RowLocks::Acquisition> RowLocks::TryAcquireLock(LockOwner& owner, uint64_t hash) {
+RowLocks::Acquisition RowLocks::TryAcquireLock(LockOwner& owner, uint64_t hash) {
   Shard& shard = GetShard(hash);
   const std::scoped_lock lock(shard.lock);
   const LockOwner* const holder = shard.TryAcquire(hash, owner);
   if (holder == nullptr) return Acquisition::kAcquired;
-  if (holder == &owner) return Acquisition::kAlreadyHeld;
-  return std::nullopt;
+  return holder == &owner ? Acquisition::kAlreadyHeld : Acquisition::kHeldByOther;
 }
 
 bool RowLocks::IsLocked(uint64_t hash) const {

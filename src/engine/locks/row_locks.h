@@ -12,7 +12,6 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "engine/locks/lock_wait.h"
@@ -27,7 +26,7 @@ using WakeupHandler = absl::FunctionRef<void()>;
 // Thread-safe.
 class RowLocks {
  public:
-  enum class Acquisition { kAlreadyHeld, kAcquired };
+  enum class Acquisition { kAlreadyHeld, kAcquired, kHeldByOther };
 
   static constexpr size_t kBatchHashCount = 32;
   using HashBatch = absl::InlinedVector<uint64_t, kBatchHashCount>;
@@ -65,8 +64,8 @@ class RowLocks {
   void PrefetchHolders(const HashBatch& hashes) const;
   // Suspends, and throws as LockWaiter does.
   Acquisition AcquireLock(LockOwner& owner, uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
-  // Absent if AcquireLock would wait.
-  std::optional<Acquisition> TryAcquireLock(LockOwner& owner, uint64_t hash);
+  // Only this one returns kHeldByOther, where AcquireLock would wait.
+  Acquisition TryAcquireLock(LockOwner& owner, uint64_t hash);
   [[nodiscard]] bool IsLocked(uint64_t hash) const;
 
   // A lock's next holder must see the previous holder's commit, which may not be durable yet. It finds that commit in
@@ -77,7 +76,7 @@ class RowLocks {
     return recorded_commits_[hash % recorded_commits_.size()].load(std::memory_order_relaxed);
   }
 
-  // For the lock's holder, with the row's leaf latched: at least the last commit that changed the row, other than under
+  // For the lock's holder, having read the row's leaf: at least the last commit that changed the row, other than under
   // an exclusive lock on `tree` or while creating it. Far fewer commits raise it than change a busy leaf.
   [[nodiscard]] Lsn GetLastChangeBound(TreeId tree, uint64_t hash) const;
   // Precedes a commit that changes an entry of `tree` without any of those locks. The tree has no bound from then on.

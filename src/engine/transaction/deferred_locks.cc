@@ -16,7 +16,7 @@ bool DeferredLocks::CanAddStatement() const {
 void DeferredLocks::AddStatement() {
   if (IsDeferring()) EndStatement();
   state_ = State::kDeferring;
-  statement_writes_.push_back({.begin = write_set_.GetWriteCount()});
+  statement_writes_.emplace_back(write_set_.GetWriteCount());
 }
 
 void DeferredLocks::Clear() {
@@ -26,13 +26,13 @@ void DeferredLocks::Clear() {
   repeated_lock_ = nullptr;
 }
 
-void DeferredLocks::RecordRead(const WriteSet::Row& row, const SharedLatch& leaf) {
+void DeferredLocks::RecordRead(const WriteSet::Row& row) {
   if (repeated_lock_ != nullptr) {
-    repeated_lock_->leaf_version = leaf.GetVersion();
+    repeated_lock_->leaf_version = row.hint.latch_version;
     return;
   }
-  locks_.push_back({static_cast<uint32_t>(&row - write_set_.GetRows().data()),
-                    static_cast<uint32_t>(statement_writes_.size() - 1), leaf.GetVersion()});
+  locks_.emplace_back(static_cast<uint32_t>(&row - write_set_.GetRows().data()),
+                      static_cast<uint32_t>(statement_writes_.size() - 1), row.hint.latch_version);
 }
 
 absl::InlinedVector<uint64_t, 32> DeferredLocks::ListPresentRowHashes() const {

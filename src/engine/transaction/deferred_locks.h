@@ -53,8 +53,8 @@ class DeferredLocks {
   [[nodiscard]] bool MayLockAgain(const WriteSet::Row& row) const {
     return repeated_lock_ != nullptr && &GetRow(*repeated_lock_) == &row;
   }
-  // A statement has read `row`, and has taken its hint from `leaf`.
-  void RecordRead(const WriteSet::Row& row, const SharedLatch& leaf);
+  // A statement has read `row`, and has set its hint.
+  void RecordRead(const WriteSet::Row& row);
 
   [[nodiscard]] std::span<Lock> GetLocks() { return locks_; }
   [[nodiscard]] WriteSet::Row& GetRow(const Lock& lock) const { return write_set_.GetRows()[lock.row]; }

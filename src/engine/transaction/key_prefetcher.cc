@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxBatchKeyCount = 128;
 // One for each level of a tall tree. In a tiny cache, the pages of one round may displace each other.
 constexpr size_t kMaxLoadRoundCount = 5;
+constexpr LeafHint kInvalidHint;
 
 }  // namespace
 
@@ -19,12 +20,7 @@ void KeyPrefetcher::AddKey(LoopIndex loop, TreeId tree, PageId root, std::string
     ForgetKeys();
     loan_.BorrowBuffers(loop, *this);
   }
-  KeyDescent& descent = descents_.emplace_back();
-  descent.key = keys_.CopyBytes(key);
-  descent.page_id = root;
-  descent.tree = tree;
-  descent.hash = hash;
-  descent.use = use;
+  descents_.emplace_back(tree, root, keys_.CopyBytes(key), hash, use);
   has_lock_hashes_ |= use == Use::kLock;
 }
 
@@ -37,14 +33,21 @@ absl::InlinedVector<uint64_t, 32> KeyPrefetcher::TakeLockHashes() {
   return hashes;
 }
 
-LeafHint KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t hash) {
+const LeafHint& KeyPrefetcher::TakeHint(TreeId tree, std::string_view key, uint64_t hash) {
   for (size_t index = next_hint_index_; index < descents_.size(); ++index) {
     const KeyDescent& descent = descents_[index];
     if (descent.hash != hash || descent.tree != tree || !AreKeysEqual(descent.key, key)) continue;
     next_hint_index_ = index + 1;
     return descent.hint;
   }
-  return {};
+  return kInvalidHint;
+}
+
+// In a loop of their own, because a prefetch waits for its address translation, and only nearby ones overlap.
+void KeyPrefetcher::PrefetchLocks(const RowLocks& locks) const {
+  for (const KeyDescent& descent : descents_) {
+    if (descent.use == Use::kLock) locks.PrefetchLock(descent.hash);
+  }
 }
 
 void KeyPrefetcher::PrefetchLeaves() {

@@ -9,6 +9,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "engine/btree/batch_descender.h"
+#include "engine/locks/row_locks.h"
 #include "engine/transaction/spare_buffers.h"
 #include "runtime/arena.h"
 
@@ -20,11 +21,14 @@ class KeyPrefetcher {
   enum class Use : uint8_t { kRead, kLock };
 
   struct KeyDescent : Descent {
+    KeyDescent(TreeId key_tree, PageId root, std::string_view search_key, uint64_t key_hash, Use key_use)
+        : Descent(search_key, root), tree(key_tree), hash(key_hash), use(key_use) {}
+
     [[nodiscard]] CellQuery GetQuery() const { return {key, /*may_insert=*/use == Use::kLock}; }
 
-    TreeId tree = 0;
-    uint64_t hash = 0;
-    Use use = Use::kRead;
+    TreeId tree;
+    uint64_t hash;
+    Use use;
   };
   struct Buffers {
     Arena keys;
@@ -61,10 +65,12 @@ class KeyPrefetcher {
   void ResumeDescents(const CallContext& context);
 
   // Keys are expected in the order in which they were added. Returns an invalid hint if there is none.
-  LeafHint TakeHint(TreeId tree, std::string_view key, uint64_t hash);
+  const LeafHint& TakeHint(TreeId tree, std::string_view key, uint64_t hash);
 
   // The hashes of the batch's keys that are present and will be locked. Empty after the batch's first call.
   absl::InlinedVector<uint64_t, 32> TakeLockHashes();
+  // Prefetches the locks that the batch's keys will take.
+  void PrefetchLocks(const RowLocks& locks) const;
   // Prefetches the batch's leaves again, after a wait has pushed them out of the processor's cache.
   void PrefetchLeaves();
   // Forgets the batch, unless the next transaction may use some of its keys.

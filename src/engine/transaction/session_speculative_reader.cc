@@ -130,7 +130,7 @@ bool SessionSpeculativeReader::LookUpRoots() {
   bool has_found_root = false;
   for (const TreeId tree : std::exchange(rootless_trees_, {})) {
     engine.directory.FindRoot(session_.reader, tree, snapshot.GetLsn());
-    has_found_root |= engine.directory.FindCachedRoot(GetLoop(), tree).has_value();
+    has_found_root |= engine.directory.FindCachedRoot(GetLoop(), tree) != kReservedPage;
   }
   return has_found_root;
 }
@@ -160,8 +160,8 @@ Lsn SessionSpeculativeReader::GetSnapshot() const {
 }
 
 std::optional<PageId> SessionSpeculativeReader::FindRoot(TreeId tree) {
-  const std::optional<PageId> root = session_.engine.directory.FindCachedRoot(GetLoop(), tree);
-  if (root) return root;
+  const PageId root = session_.engine.directory.FindCachedRoot(GetLoop(), tree);
+  if (root != kReservedPage) return root;
   MarkUnresolved();
   if (std::ranges::find(rootless_trees_, tree) == rootless_trees_.end()) rootless_trees_.push_back(tree);
   return std::nullopt;

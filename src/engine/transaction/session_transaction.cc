@@ -43,6 +43,7 @@ SessionTransaction::~SessionTransaction() {
 }
 
 void SessionTransaction::Begin() {
+  PrefetchState();
   const Role role = engine_.role;
   if (role == Role::kStarting) throw Error(sql_state::kCannotConnectNow, "the database system is starting up");
   is_writer_ = role == Role::kWriter;
@@ -51,6 +52,11 @@ void SessionTransaction::Begin() {
   engine_.miss_history.CountTransaction(context_.loop);
   pacer_.BeginTransaction(engine_.row_locks.BeginTransaction(owner_, context_.loop));
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
+}
+
+void SessionTransaction::PrefetchState() const {
+  const auto* const begin = reinterpret_cast<const char*>(this);
+  PrefetchBytes<PrefetchLineToWrite>({begin, reinterpret_cast<const char*>(&speculative_reader_)});
 }
 
 void SessionTransaction::RecordLoop() {

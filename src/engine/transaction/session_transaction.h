@@ -128,6 +128,8 @@ class SessionTransaction final : public Transaction {
     if (event_loop_ != EventLoop::GetCurrent()) RecordLoop();
   }
   void RecordLoop();
+  // Among thousands of sessions, this object has left the processor's cache since its last transaction.
+  void PrefetchState() const;
   void SwapBuffers(TransactionBuffers& buffers);
   void ThrowIfInterrupted() const;
 
@@ -180,8 +182,12 @@ class SessionTransaction final : public Transaction {
   bool MayBeCommitted(WriteSet::Row& row);
   // Locks the row, latches its leaf in the latest committed state, and sets its hint.
   SharedLatch LockRowAndLatchLeaf(WriteSet::Row& row);
-  // At least the last commit that changed `row`, whose leaf is `leaf`.
-  [[nodiscard]] Lsn GetLastChangeBound(const WriteSet::Row& row, const SharedLatch& leaf) const;
+  // At least the last commit that changed `row`, whose leaf was last changed by the commit `leaf_lsn`.
+  [[nodiscard]] Lsn GetLastChangeBound(const WriteSet::Row& row, Lsn leaf_lsn) const;
+  // Returns true, having locked the row, if its leaf is unchanged since its hint showed it absent. Takes no latch.
+  bool TryLockAbsentRow(WriteSet::Row& row);
+  // For a row that has just been locked. `leaf_lsn` is the last commit that has changed its leaf.
+  void ObserveEarlierHolders(const WriteSet::Row& row, Lsn leaf_lsn);
   // Both lock the row. The first returns no latch if the row's hint fails.
   SharedLatch LockAndLatchByHint(WriteSet::Row& row);
   SharedLatch LockAndLatchByDescent(WriteSet::Row& row);

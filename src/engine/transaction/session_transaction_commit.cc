@@ -130,8 +130,8 @@ bool SessionTransaction::ListTreeWrites() {
     is_schema_change |= row.tree <= kCatalogTree;
     const bool is_same_tree = !tree_writes_.empty() && tree_writes_.back().tree == row.tree;
     const PageId root = is_same_tree ? tree_writes_.back().root : GetLatestRoot(row.tree);
-    tree_writes_.push_back(
-        {row.tree, root, row.key, write->value, write->is_erase, row.hint, nullptr, write->first_erasure});
+    tree_writes_.emplace_back(row.tree, root, row.key, write->value, write->is_erase, row.hint, nullptr,
+                              write->first_erasure);
   }
   return is_schema_change;
 }

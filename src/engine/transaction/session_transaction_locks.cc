@@ -87,7 +87,7 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_is
   }
 
   SharedLatch leaf = LockRowAndLatchLeaf(row);
-  if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
+  if (deferred_.IsDeferring()) deferred_.RecordRead(row);
   const bool is_present = row.hint.position.is_match;
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
@@ -111,12 +111,11 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
     LockRow(row);
     if (!write->is_erase) return false;
   } else {
-    SharedLatch leaf = LockRowAndLatchLeaf(row);
-    if (deferred_.IsDeferring()) deferred_.RecordRead(row, leaf);
+    if (!TryLockAbsentRow(row)) LockRowAndLatchLeaf(row);
+    if (deferred_.IsDeferring()) deferred_.RecordRead(row);
     if (row.hint.position.is_match) return false;
     // The new entry would hide an erased one that the snapshot has to keep showing.
     if (isolation_ == Isolation::kRepeatableRead && MayHaveChangedSince(row, GetStatementSnapshot().GetLsn())) {
-      leaf.Release();
       CheckUnchangedSinceSnapshot(row, "");
     }
   }
@@ -243,12 +242,12 @@ void SessionTransaction::LockRow(WriteSet::Row& row) {
 
 bool SessionTransaction::TryLockRow(WriteSet::Row& row) {
   if (!NeedsRowLock(row)) return true;
-  const std::optional<RowLocks::Acquisition> acquisition = engine_.row_locks.TryAcquireLock(owner_, row.hash);
+  const RowLocks::Acquisition acquisition = engine_.row_locks.TryAcquireLock(owner_, row.hash);
   if (acquisition == RowLocks::Acquisition::kAcquired) {
     row.is_locked = true;
     locked_rows_.push_back(&row - write_set_.GetRows().data());
   }
-  return acquisition.has_value();
+  return acquisition != RowLocks::Acquisition::kHeldByOther;
 }
 
 void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits) {
@@ -264,6 +263,7 @@ void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits
 }
 
 void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
+  if (!prefetcher_.IsResolved()) prefetcher_.PrefetchLocks(engine_.row_locks);
   prefetcher_.ResolveKeysAndLoadPages(context_);
   if (!deferred_.IsDeferring()) {
     // With one lock to take, there is no chain of waits to avoid.
@@ -278,7 +278,7 @@ bool SessionTransaction::MayBeCommitted(WriteSet::Row& row) {
   TakePrefetchedHint(row);
   if (row.hint.position.is_match) return true;
   const SharedLatch leaf = LatchNodeShared(engine_.pool, context_, GetLatestRoot(row.tree), row.key);
-  row.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), row.key));
+  row.hint.SetLeaf(leaf, SearchCells(leaf.GetPage(), row.key));
   // A present row is observed once it is locked.
   if (!row.hint.position.is_match) RecordObservation(leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
   return row.hint.position.is_match;
@@ -288,14 +288,28 @@ SharedLatch SessionTransaction::LockRowAndLatchLeaf(WriteSet::Row& row) {
   TakePrefetchedHint(row);
   SharedLatch hinted_leaf = LockAndLatchByHint(row);
   SharedLatch leaf = hinted_leaf ? std::move(hinted_leaf) : LockAndLatchByDescent(row);
-  row.hint = LeafHint(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));
-  RecordObservation(std::max(GetLastChangeBound(row, leaf), engine_.row_locks.GetRecordedCommit(row.hash)));
+  row.hint.SetLeaf(leaf, row.hint.FindPosition(leaf.GetFrame(), row.key));
+  ObserveEarlierHolders(row, leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed));
   return leaf;
 }
 
-Lsn SessionTransaction::GetLastChangeBound(const WriteSet::Row& row, const SharedLatch& leaf) const {
+bool SessionTransaction::TryLockAbsentRow(WriteSet::Row& row) {
+  TakePrefetchedHint(row);
+  if (!row.hint.IsValid() || row.hint.position.is_match) return false;
+  LockRow(row);
+  // The lock's previous holder latched the leaf for its commit before it released the lock.
+  const Lsn leaf_lsn = row.hint.frame->commit_lsn.load(std::memory_order_acquire);
+  if (row.hint.frame->GetLatchVersion() != row.hint.latch_version) return false;
+  ObserveEarlierHolders(row, leaf_lsn);
+  return true;
+}
+
+void SessionTransaction::ObserveEarlierHolders(const WriteSet::Row& row, Lsn leaf_lsn) {
+  RecordObservation(std::max(GetLastChangeBound(row, leaf_lsn), engine_.row_locks.GetRecordedCommit(row.hash)));
+}
+
+Lsn SessionTransaction::GetLastChangeBound(const WriteSet::Row& row, Lsn leaf_lsn) const {
   // This covers an absence too: a leaf gets a record whenever it takes over the keys of another.
-  const Lsn leaf_lsn = leaf.GetFrame().commit_lsn.load(std::memory_order_relaxed);
   if (!row.is_locked || leaf_lsn <= observed_lsn_ || row.tree <= kCatalogTree) return leaf_lsn;
   return std::min(leaf_lsn, std::max({engine_.row_locks.GetLastChangeBound(row.tree, row.hash),
                                       engine_.tree_locks.GetReleasedLsn(row.tree), engine_.snapshots.GetSchemaLsn()}));

@@ -34,20 +34,20 @@ void SessionTransaction::RestoreReadView(const ReadView& view) {
 }
 
 bool SessionTransaction::AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use) {
+  if (prefetcher_.IsResolved()) PrefetchState();
   UpdateLoop();
-  const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
-  if (!root || key.size() > kMaxKeyBytes) return false;
+  const PageId root = engine_.directory.FindCachedRoot(context_.loop, tree);
+  if (root == kReservedPage || key.size() > kMaxKeyBytes) return false;
   const uint64_t hash = HashKey(tree, key);
-  if (is_writer_) engine_.row_locks.PrefetchLock(hash);
-  prefetcher_.AddKey(context_.loop, tree, *root, key, hash, use);
+  prefetcher_.AddKey(context_.loop, tree, root, key, hash, use);
   return true;
 }
 
 bool SessionTransaction::IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) {
-  const std::optional<PageId> root = engine_.directory.FindCachedRoot(context_.loop, tree);
-  if (!root) return false;
-  const NodeSearch first = SearchNode(engine_.pool, context_.loop, *root, first_key, 0);
-  const NodeSearch last = SearchNode(engine_.pool, context_.loop, *root, last_key, 0);
+  const PageId root = engine_.directory.FindCachedRoot(context_.loop, tree);
+  if (root == kReservedPage) return false;
+  const NodeSearch first = SearchNode(engine_.pool, context_.loop, root, first_key, 0);
+  const NodeSearch last = SearchNode(engine_.pool, context_.loop, root, last_key, 0);
   return first.outcome == NodeSearch::Outcome::kFound && last.outcome == NodeSearch::Outcome::kFound &&
          first.page_id == last.page_id;
 }
@@ -62,6 +62,7 @@ bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
 }
 
 bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
+  if (!prefetcher_.IsResolved()) prefetcher_.PrefetchLocks(engine_.row_locks);
   prefetcher_.ResolveKeys(context_.loop);
   return ReadEntry(GetStatementSnapshot(), visible_write_count_, tree, key, value);
 }
@@ -218,6 +219,7 @@ std::optional<TreeVersion> SessionTransaction::FindTreeVersion(TreeId tree, cons
 
 PageId SessionTransaction::GetLatestRoot(TreeId tree) {
   if (const TreeLocation* const location = FindCreatedTree(tree)) return location->root;
+  if (const PageId root = engine_.directory.FindCachedRoot(context_.loop, tree); root != kReservedPage) return root;
   if (const std::optional<PageId> root = engine_.directory.FindLatestRoot(reader_, tree)) return *root;
   RecordObservation(engine_.snapshots.GetSchemaLsn());
   throw Error(sql_state::kUndefinedTable, "tree {} does not exist", tree);

@@ -36,17 +36,17 @@ class BufferLoan {
     owner.SwapBuffers(*owner_buffers_);
   }
 
-  // Does nothing unless the owner has borrowed buffers.
+  // Does nothing unless the owner has borrowed buffers. It keeps them while the loop has kMaxSpareCount.
   template <typename Owner>
   void ReturnBuffers(LoopIndex loop, Owner& owner) {
-    if (owner_buffers_ == nullptr) return;
-    std::unique_ptr<Buffers> buffers = std::move(owner_buffers_);
-    owner.SwapBuffers(*buffers);
-    if (auto& spares = spares_[loop]; spares.size() < kMaxSpareCount) spares.push_back(std::move(buffers));
+    auto& spares = spares_[loop];
+    if (owner_buffers_ == nullptr || spares.size() == kMaxSpareCount) return;
+    owner.SwapBuffers(*owner_buffers_);
+    spares.push_back(std::move(owner_buffers_));
   }
 
  private:
-  // Enough for the transactions that wait and then end together. Each has at most about 100 KiB.
+  // Bounds the memory that outlives the sessions. Each has at most about 100 KiB.
   static constexpr size_t kMaxSpareCount = 256;
 
   SpareBuffers<Buffers>& spares_;

@@ -18,12 +18,12 @@ constexpr size_t kLargeRowCount = 16384;
 constexpr size_t kLargeGrowthFactor = 8;
 
 // Capacity that is never touched costs only address space.
-template <typename Element>
-void AppendElement(std::vector<Element>& elements, const Element& element) {
+template <typename Element, typename... Fields>
+void AppendElement(std::vector<Element>& elements, Fields... fields) {
   if (elements.size() == elements.capacity() && elements.size() >= kLargeRowCount) [[unlikely]] {
     elements.reserve(kLargeGrowthFactor * elements.size());
   }
-  elements.push_back(element);
+  elements.emplace_back(fields...);
 }
 
 [[noreturn, gnu::noinline]] void ThrowTooLarge(size_t max_bytes) {
@@ -59,15 +59,15 @@ WriteSet::Row& WriteSet::FindOrAddRow(TreeId tree, std::string_view key, uint64_
 
 WriteSet::Row& WriteSet::AddNewRow(TreeId tree, std::string_view key, uint64_t hash) {
   AddBytes(sizeof(Row) + key.size());
-  AppendElement(rows_, {tree, arena_.CopyBytes(key), hash});
+  AppendElement(rows_, tree, arena_.CopyBytes(key), hash);
   return rows_.back();
 }
 
 void WriteSet::AddWrite(Row& row, std::string_view value, Erasure erasure) {
   AddBytes(sizeof(Write) + value.size());
   const Erasure earlier_erasure = row.last_write == kNone ? Erasure::kNone : writes_[row.last_write].first_erasure;
-  AppendElement(writes_, {arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write,
-                          erasure != Erasure::kNone, earlier_erasure == Erasure::kNone ? erasure : earlier_erasure});
+  AppendElement(writes_, arena_.CopyBytes(value), static_cast<uint32_t>(&row - rows_.data()), row.last_write,
+                erasure != Erasure::kNone, earlier_erasure == Erasure::kNone ? erasure : earlier_erasure);
   row.last_write = writes_.size() - 1;
 }
 

@@ -71,7 +71,7 @@ TEST_P(BatchDescenderTest, FindsThePositionsOfALatchedSearch) {
         key = GetParam().draw_key(random);
         const auto next_key = stored_keys.lower_bound(key);
         if (next_key != stored_keys.end() && random.DrawBoolean()) key = *next_key;
-        descents.push_back({.key = key, .page_id = root});
+        descents.emplace_back(key, root);
       }
       for (bool has_loaded = true; std::exchange(has_loaded, false);) {
         for (Descent& descent : descents) {
