@@ -161,7 +161,7 @@ void AtomicWrite::UpdateBitmaps() {
     const PageGroup group = PageGroup::FindContaining(begin->first);
     const auto end = std::find_if(begin, bitmap_changes_.end(),
                                   [&](const auto& change) { return PageGroup::FindContaining(change.first) != group; });
-    if (pool_.FindFrame(group.GetBitmapPage()) == nullptr) {
+    if (const Frame* const frame = pool_.FindFrame(group.GetBitmapPage()); frame == nullptr || frame->is_loading) {
       failure.missing_pages.push_back(group.GetBitmapPage());
     } else {
       UpdateBitmap(group, {begin, end});

@@ -5,6 +5,13 @@
 #include "runtime/probe.h"
 
 namespace hexad::engine {
+namespace {
+
+// Bitmaps are loaded this many extents ahead, and at most one for this many frames, so that they stay until their use.
+constexpr size_t kMaxPrefetchedExtentCount = 32;
+constexpr size_t kFramesPerPrefetchedExtent = 256;
+
+}  // namespace
 
 void PageAllocator::Open(LoopIndex loop) {
   std::unique_lock lock(mutex_);
@@ -63,9 +70,12 @@ bool PageAllocator::ReserveExtent(std::vector<PageId>& pages, const CallContext&
       needs_search ? SkipToLastUsedGroup(group.segment, context) : ReadBitmap(group, context);
       lock.lock();
     } else {
+      const std::vector<PageId> bitmaps = ListNextBitmaps();
       TakePages(segment.unused_runs, pages);
       ++extent_count_;
       RequestGrowth();
+      lock.unlock();
+      for (const PageId bitmap : bitmaps) pool_.PrefetchPage(bitmap, context.loop);
       return true;
     }
   }
@@ -90,7 +100,10 @@ void PageAllocator::SkipToLastUsedGroup(SegmentId segment_id, const CallContext&
     return pool_.LatchShared(PageGroup{segment_id, number}.GetBitmapPage(), context).GetPage().lsn == Lsn();
   };
   uint32_t last_used_group = GetGroupCount() - 1;
-  if (is_unused(last_used_group)) {
+  // ListNextBitmaps has the second group, which saves reading all the others of a new segment.
+  if (pool_.FindFrame(PageGroup{segment_id, 1}.GetBitmapPage()) != nullptr && is_unused(1)) {
+    last_used_group = 0;
+  } else if (is_unused(last_used_group)) {
     for (uint32_t number = 0; number < last_used_group; ++number) {
       pool_.PrefetchPage(PageGroup{segment_id, number}.GetBitmapPage(), context.loop);
     }
@@ -127,6 +140,25 @@ void PageAllocator::ReadBitmap(PageGroup group, const CallContext& context) {
   }
   if (unused_index < end_index)
     segment.unused_runs.push_back({{group.segment, unused_index}, end_index - unused_index});
+}
+
+std::vector<PageId> PageAllocator::ListNextBitmaps() const {
+  const size_t stripe_width = std::min<size_t>(open_segments_.size(), geometry_.stripe_width);
+  const size_t extent_count = std::min(
+      {stripe_width, kMaxPrefetchedExtentCount, pool_.GetFrames().GetFrameCount() / kFramesPerPrefetchedExtent});
+  std::vector<PageId> bitmaps;
+  for (size_t offset = 0; offset < extent_count; ++offset) {
+    const SegmentId segment_id = open_segments_[(extent_count_ + offset) % stripe_width];
+    const Segment& segment = segments_[segment_id];
+    if (IsExhausted(segment)) continue;
+    if (!segment.unused_runs.empty()) {
+      bitmaps.push_back(PageGroup::FindContaining(segment.unused_runs.front().first).GetBitmapPage());
+      continue;
+    }
+    bitmaps.push_back(PageGroup{segment_id, segment.read_group_count}.GetBitmapPage());
+    if (segment.needs_search) bitmaps.push_back(PageGroup{segment_id, 1}.GetBitmapPage());
+  }
+  return bitmaps;
 }
 
 void PageAllocator::AddNewSegments() {

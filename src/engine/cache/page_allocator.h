@@ -29,6 +29,7 @@ class PageAllocator {
   bool DiscoverFreePages(const CallContext& context);
 
   // Adds up to one extent of pages to `pages`, in descending order. Returns false if the volume has to grow first.
+  // Starts loading the bitmaps of the following ones, for which a commit would otherwise wait.
   bool ReserveExtent(std::vector<PageId>& pages, const CallContext& context);
 
   // Takes back reserved pages, and pages that a commit has freed while it still holds their bitmaps' latches.
@@ -66,6 +67,8 @@ class PageAllocator {
   [[nodiscard]] uint32_t GetGroupCount() const { return PageGroup::CountPerSegment(geometry_.pages_per_segment); }
 
   // The methods below need `mutex_`.
+  // The bitmaps that the next extents of the current stripe will need.
+  [[nodiscard]] std::vector<PageId> ListNextBitmaps() const;
   void AddNewSegments();
   void RequestGrowth();
   void AddFreedPage(PageId page);

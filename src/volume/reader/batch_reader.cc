@@ -165,7 +165,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
     if (request == nullptr || request->is_finished) return true;
     const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
     if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay() &&
-        !selector_.MayHedge(*request->node, request->start_time)) {
+        !selector_.MayHedge(*request->node, request->start_time, now)) {
       return false;
     }
     RecordProbe("volume.hedged_read");

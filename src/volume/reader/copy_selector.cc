@@ -16,8 +16,13 @@ constexpr int kMinHedgeDelayFactor = 2;
 constexpr size_t kLatencyWindowSize = 1024;
 constexpr size_t kLatenciesPerUpdate = 16;
 constexpr double kHedgeBudgetPerRead = 0.05;
-// Bounds both the budget and the debt.
+// In either direction.
 constexpr double kMaxHedgeBudget = 512;
+// The debt covers the reads behind a stalled relay. Its limit keeps an overloaded cluster, in which some requests are
+// still answered in time, from getting most reads twice.
+constexpr double kMaxHedgeDebt = 8192;
+constexpr double kRepaymentPerRead = 0.1;
+constexpr double kRepaymentPerSecond = 500;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
 // A node is slow if its expected delay exceeds this multiple of the median node's by the margin.
@@ -119,6 +124,7 @@ size_t CopySelector::ChooseMember(PageIndex page, MemberSet members) {
 void CopySelector::StartRequest(const Node& node, size_t read_count, TimePoint now) {
   if (NodeLoad& load = GetLoad(node); load.outstanding_count++ == 0) load.progress_time = now;
   ++outstanding_count_;
+  hedge_debt_ = std::max(hedge_debt_ - kRepaymentPerRead * static_cast<double>(read_count), 0.);
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
 }
 
@@ -128,12 +134,17 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
   return hedge_delay_ * (1 << 2 * std::min(earlier_request_count, 2));
 }
 
-bool CopySelector::MayHedge(const Node& node, TimePoint start_time) {
-  return HasHedgeBudget() || timely_start_time_ > start_time || GetLoad(node).consecutive_failure_count > 0;
+bool CopySelector::MayHedge(const Node& node, TimePoint start_time, TimePoint now) {
+  if (HasHedgeBudget() || GetLoad(node).consecutive_failure_count > 0) return true;
+  const double elapsed_seconds = (now - std::exchange(repayment_time_, now)) / 1.0s;
+  hedge_debt_ = std::max(hedge_debt_ - kRepaymentPerSecond * elapsed_seconds, 0.);
+  return timely_start_time_ > start_time && hedge_debt_ < kMaxHedgeDebt;
 }
 
 void CopySelector::RecordHedge(size_t read_count) {
-  hedge_budget_ = std::max(hedge_budget_ - static_cast<double>(read_count), -kMaxHedgeBudget);
+  const auto count = static_cast<double>(read_count);
+  if (!HasHedgeBudget()) hedge_debt_ = std::min(hedge_debt_ + count, kMaxHedgeDebt + count);
+  hedge_budget_ = std::max(hedge_budget_ - count, -kMaxHedgeBudget);
 }
 
 void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,

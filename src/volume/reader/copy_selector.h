@@ -45,7 +45,7 @@ class CopySelector {
   [[nodiscard]] bool HasHedgeBudget() const { return hedge_budget_ >= 0; }
   // True within the budget, and if the delay of the overdue request from `start_time` is no sign of a
   // general slowdown: its node has failed before, or a later request was answered in time.
-  [[nodiscard]] bool MayHedge(const Node& node, TimePoint start_time);
+  [[nodiscard]] bool MayHedge(const Node& node, TimePoint start_time, TimePoint now);
   void RecordHedge(size_t read_count);
 
   // Zero until a few requests have been answered.
@@ -89,6 +89,9 @@ class CopySelector {
   TimePoint timely_start_time_ = TimePoint::min();
   // In reads, however they are batched: each read adds a fraction, and each hedged read takes one.
   double hedge_budget_ = 64;
+  // The hedged reads beyond that budget. It is repaid by other reads, and with time since `repayment_time_`.
+  double hedge_debt_ = 0;
+  TimePoint repayment_time_;
 };
 
 }  // namespace hexad::volume

@@ -66,6 +66,27 @@ TEST_F(PageAllocatorTest, FirstUnusedPagesAmongFullSegmentsTakeTwoRoundsOfReads)
   });
 }
 
+TEST_F(PageAllocatorTest, ExtentsOfNewSegmentsShareRoundsOfReads) {
+  RunTest(21, 100, [&] {
+    // The allocator finds the fourth stripe only once the others are exhausted.
+    std::vector<PageId> pages;
+    while (pages.empty() || pages.back().segment < 300) {
+      pages.clear();
+      ASSERT_TRUE(engine_->allocator.ReserveExtent(pages, context_));
+    }
+    const TimePoint start_time = GetTime();
+    const size_t initial_read_count = database_->GetStorage().GetStatistics().page_read_count;
+    std::set<SegmentId> segments;
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_TRUE(engine_->allocator.ReserveExtent(pages, context_));
+      segments.insert(pages.back().segment);
+    }
+    EXPECT_GT(std::ranges::count_if(segments, [](SegmentId segment) { return segment >= 300; }), 50);
+    EXPECT_LE((GetTime() - start_time) / kReadLatency, 5);
+    EXPECT_LE(database_->GetStorage().GetStatistics().page_read_count - initial_read_count, 200);
+  });
+}
+
 TEST_F(PageAllocatorTest, EveryFreePageIsReservedOnceWhereverDiscoveryIs) {
   RunTest(4, 2, [&] {
     PageAllocator& allocator = engine_->allocator;
