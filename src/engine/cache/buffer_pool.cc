@@ -254,6 +254,10 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
     ClearPartialMark(*frame.page);
     frame.is_partial = false;
   }
+  if (frame.awaits_change.load(std::memory_order_relaxed)) {
+    frame.awaits_change.store(false, std::memory_order_relaxed);
+    frame.usage.store(Frame::kLeafUsage, std::memory_order_relaxed);
+  }
   const bool is_first_change = frame.commit_lsn.load(std::memory_order_relaxed) == Lsn();
   frame.commit_lsn.store(commit_lsn, std::memory_order_release);
   if (is_first_change && frame.is_partial) {
@@ -363,7 +367,7 @@ Frame& BufferPool::AllocateFrame(const CallContext& context) {
 // position, or finds the load and is queued in it. On the writer no commit changes a loading page.
 bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
                            const std::optional<CellQuery>& query) {
-  auto load = std::make_unique<PageLoad>(loop, access, HashQueryKey(query));
+  auto load = std::make_unique<PageLoad>(loop, access, HashQueryKey(query), query && query->may_insert);
   const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   if (FindFrame(page_id) != nullptr) {
     frames_.FreeFrame(frame);
@@ -397,6 +401,7 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
     }
     if (snapshots_.IsWriter()) ObserveFrame(volume_, FrameEvent::kLoaded, page_id, *frame.page);
     frames_.RecordLevel(frame);
+    if (load->is_for_change && snapshots_.IsWriter()) frame.ExpectChange();
     if (load->access == Access::kScan) {
       frames_.AddScannedFrame(frame);
     } else {

@@ -168,6 +168,8 @@ absl::Status BufferPool::CompleteUpgrade(Frame* frame, PageId page_id, const Cal
     }
     *frame->page = *whole;
     frame->is_partial = false;
+    // Two transactions in flight need the page, and one of them has not run yet.
+    if (is_prefetch) frame->ExpectChange();
     ObserveFrame(volume_, FrameEvent::kUpgraded, page_id, *frame->page);
     frame->UnlatchExclusive();
   }

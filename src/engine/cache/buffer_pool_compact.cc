@@ -103,6 +103,7 @@ void BufferPool::ExpandCell(PageId page_id, Frame& frame, LoopIndex loop) {
   frame.commit_lsn.store(commit_lsn, std::memory_order_relaxed);
   frame.undo_chain = compact->undo_chain;
   frame.is_partial.store(true, std::memory_order_relaxed);
+  if (load->is_for_change) frame.ExpectChange();
   frame.RaiseUsage(Frame::kLeafUsage);
   ObserveFrame(volume_, FrameEvent::kLoaded, page_id, *frame.page);
   frames_.GetTable().ReplaceFrame(*compact, frame);

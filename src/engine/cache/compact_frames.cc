@@ -4,15 +4,25 @@
 #include <mutex>
 #include <new>
 
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
+namespace {
+
+// A transaction that has not changed a cell this long after its frame's eviction has probably ended.
+constexpr Duration kUnchangedCellLifetime = 2s;
+// One loop keeps at most this fraction of the compact frames for such cells.
+constexpr size_t kUnchangedShareDivisor = 8;
+
+}  // namespace
 
 CompactFrames::CompactFrames(const MappedArray<Frame>& frames, size_t first_index, size_t count, PageTable& table,
                              SnapshotManager& snapshots)
     : frames_(frames),
       end_index_(first_index + count),
       batch_count_(std::clamp<size_t>(count / 256, 1, 64)),
+      max_unchanged_count_(count / kUnchangedShareDivisor),
       table_(table),
       snapshots_(snapshots),
       next_index_(first_index) {}
@@ -25,6 +35,12 @@ Frame* CompactFrames::TryAllocateFrame(LoopIndex loop) {
     DiscardCell(committed.front().first, loop, /*is_committed=*/true);
   }
   std::vector<Frame*>& frames = state.free_frames;
+  std::deque<std::pair<PageId, TimePoint>>& unchanged = state.unchanged_pages;
+  const TimePoint now = unchanged.empty() ? TimePoint() : GetTime();
+  for (; !unchanged.empty() && (unchanged.front().second <= now || unchanged.size() > max_unchanged_count_);
+       unchanged.pop_front()) {
+    DiscardCell(unchanged.front().first, loop);
+  }
   if (frames.empty()) {
     const std::scoped_lock lock(lock_);
     for (; !free_frames_.empty() && frames.size() < batch_count_; free_frames_.pop_back()) {
@@ -56,13 +72,18 @@ void CompactFrames::FreeFrame(Frame& frame) {
 }
 
 bool CompactFrames::TryCompactFrame(Frame& frame, LoopIndex loop) {
-  auto load = std::make_unique<PageLoad>(loop, Access::kNormal);
+  auto load = std::make_unique<PageLoad>(loop, Access::kNormal, std::nullopt, frame.awaits_change.load());
   Frame* const compact = load->cell.emplace(*frame.page).IsValid() ? TryAllocateFrame(loop) : nullptr;
   if (compact == nullptr) return false;
-  RecordProbe("engine.committed_frame_compacted");
   const PageId page_id = frame.GetPageId();
   const Lsn commit_lsn = frame.commit_lsn;
-  states_[loop].committed_pages.emplace_back(page_id, commit_lsn);
+  if (commit_lsn == Lsn()) {
+    RecordProbe("engine.unchanged_frame_compacted");
+    states_[loop].unchanged_pages.emplace_back(page_id, GetTime() + kUnchangedCellLifetime);
+  } else {
+    RecordProbe("engine.committed_frame_compacted");
+    states_[loop].committed_pages.emplace_back(page_id, commit_lsn);
+  }
   const std::unique_lock lock = table_.LockPage(page_id);
   compact->commit_lsn.store(commit_lsn, std::memory_order_relaxed);
   compact->undo_chain = frame.undo_chain;

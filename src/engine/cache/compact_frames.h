@@ -10,8 +10,9 @@
 namespace hexad::engine {
 
 // Frames without a page's memory, for the writer's keys in flight. One stands in the page table for a cell that is
-// being read, whose transaction still waits for other reads, or whose commit is not yet durable. To everyone else it is
-// a load in progress, which BufferPool::WaitForLoads ends. Thread-safe. See journal/decisions/compact_frames.md.
+// being read, whose transaction still waits for other reads or for a lock, or whose commit is not yet durable. To
+// everyone else it is a load in progress, which BufferPool::WaitForLoads ends. Thread-safe. See
+// journal/decisions/compact_frames.md.
 class CompactFrames {
  public:
   // What one takes, with its load, is under this fraction of a frame.
@@ -29,8 +30,8 @@ class CompactFrames {
   void FreeFrame(Frame& frame, LoopIndex loop);
   void FreeFrame(Frame& frame);
 
-  // Puts a compact frame in the place of `frame`, which is latched exclusively, partial, and changed by a commit. It
-  // leaves by itself once that is durable.
+  // Puts a compact frame in the place of `frame`, which is latched exclusively and partial. If a commit has changed
+  // that, it leaves by itself once the commit is durable, and otherwise after a few seconds.
   bool TryCompactFrame(Frame& frame, LoopIndex loop);
   // Removes the page's frame if that is compact, and has a cell that no commit has changed.
   void DiscardCell(PageId page_id, LoopIndex loop);
@@ -40,6 +41,8 @@ class CompactFrames {
     std::vector<Frame*> free_frames;
     // What TryCompactFrame has compacted, with the commit's LSN.
     std::deque<std::pair<PageId, Lsn>> committed_pages;
+    // The same without a commit, with the time at which each leaves.
+    std::deque<std::pair<PageId, TimePoint>> unchanged_pages;
   };
 
   void DiscardCell(PageId page_id, LoopIndex loop, bool is_committed);
@@ -48,6 +51,7 @@ class CompactFrames {
   const size_t end_index_;
   // Frames move between a loop's list and the shared one in batches of this size.
   const size_t batch_count_;
+  const size_t max_unchanged_count_;
   PageTable& table_;
   SnapshotManager& snapshots_;
   PerLoop<LoopState> states_;

@@ -72,6 +72,8 @@ struct alignas(kCacheLineBytes) Frame {
 
   static constexpr uint8_t kLeafUsage = 1;
   static constexpr uint8_t kInnerUsage = 3;
+  // For a whole page while `awaits_change` is set.
+  static constexpr uint8_t kAwaitedUsage = 3;
 
   [[nodiscard]] PageId GetPageId() const { return std::bit_cast<PageId>(page_id.load()); }
   void SetPageId(PageId id) { page_id = std::bit_cast<uint64_t>(id); }
@@ -107,6 +109,12 @@ struct alignas(kCacheLineBytes) Frame {
     latch.store(version_bits | (GetLevel(*page) > 0 ? kUsesReaderSlotsBit : 0), std::memory_order_release);
   }
 
+  // The caller holds the latch exclusively.
+  void ExpectChange() {
+    awaits_change.store(true, std::memory_order_relaxed);
+    if (!is_partial) RaiseUsage(kAwaitedUsage);
+  }
+
   void RaiseUsage(uint8_t minimum) {
     if (usage.load(std::memory_order_relaxed) < minimum) usage.store(minimum, std::memory_order_relaxed);
   }
@@ -124,7 +132,7 @@ struct alignas(kCacheLineBytes) Frame {
   // The load or upgrade in progress. Changed only under PageTable::LockPage.
   std::atomic<PageLoad*> load = nullptr;
   // Raised only under the latch. A pinned frame is not evicted.
-  std::atomic<uint32_t> pin_count = 0;
+  std::atomic<uint16_t> pin_count = 0;
   // How many passes of the clock hand the page survives.
   std::atomic<uint8_t> usage = 0;
   std::atomic<bool> is_loading = false;
@@ -132,6 +140,8 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<bool> is_partial = false;
   // FramePool counts the frame as an inner node. Guarded by the latch.
   bool is_inner_node = false;
+  // The page or cell was read for a transaction that has yet to change it. Changed only under the latch.
+  std::atomic<bool> awaits_change = false;
 };
 static_assert(sizeof(Frame) == kCacheLineBytes);
 

@@ -51,13 +51,13 @@ Frame* FramePool::TryAllocateFrame(LoopIndex loop) {
     return frame;
   }
   while (Frame* const frame = PopScannedFrame()) {
-    if (frame->usage.load(std::memory_order_relaxed) == 0 && TryEvictPage(*frame)) return frame;
+    if (frame->usage.load(std::memory_order_relaxed) == 0 && TryEvictPage(*frame, loop)) return frame;
   }
   for (size_t step = 0; step < (Frame::kInnerUsage + 1) * frame_count_; ++step) {
     Frame& frame = frames_[clock_hand_.fetch_add(1, std::memory_order_relaxed) % frame_count_];
     if (const uint8_t usage = frame.usage.load(std::memory_order_relaxed); usage > 0) {
       frame.usage.store(usage - 1, std::memory_order_relaxed);
-    } else if (TryEvictPage(frame)) {
+    } else if (TryEvictPage(frame, loop)) {
       return &frame;
     }
   }
@@ -124,7 +124,7 @@ void FramePool::ReclaimPartialFrames(std::vector<Frame*>& frames, LoopIndex loop
     for (const Frame* const frame : frames) table_.PrefetchBucketToWrite(frame->GetPageId());
     std::erase_if(frames, [&](Frame* frame) {
       return !frame->is_partial || frame->usage.load(std::memory_order_relaxed) > 0 ||
-             !(TryEvictPage(*frame) || TryCompactPage(*frame, loop));
+             !(TryEvictPage(*frame, loop) || TryCompactPage(*frame, loop));
     });
   }
 }
@@ -183,14 +183,17 @@ Frame* FramePool::PopScannedFrame() {
   return frame;
 }
 
-bool FramePool::TryEvictPage(Frame& frame) {
+bool FramePool::TryEvictPage(Frame& frame, LoopIndex loop) {
   const auto is_evictable = [&] { return frame.pin_count == 0 && frame.commit_lsn.load() <= snapshots_.GetLoadLsn(); };
   if (!is_evictable() || !frame.TryLatchExclusive(reader_slots_)) return false;
   if (!is_evictable()) {
     frame.UnlatchExclusive();
     return false;
   }
-  table_.RemoveFrame(frame);
+  // Otherwise a transaction that waits for one more read would lose its other cells and read them in turn, while those
+  // reads evict the cells of others.
+  const bool is_needed = frame.awaits_change && frame.is_partial;
+  if (!is_needed || !compact_frames_.TryCompactFrame(frame, loop)) table_.RemoveFrame(frame);
   ResetFrame(frame);
   return true;
 }
@@ -212,6 +215,7 @@ void FramePool::ResetFrame(Frame& frame) {
   frame.undo_chain = nullptr;
   if (frame.is_partial.exchange(false)) ClearPartialMark(*frame.page);
   SetInnerNode(frame, false);
+  frame.awaits_change.store(false, std::memory_order_relaxed);
   frame.usage.store(0, std::memory_order_relaxed);
 }
 

@@ -68,7 +68,8 @@ class FramePool {
   [[nodiscard]] bool ShouldPrefault() const;
   void PrefaultFrames();
   Frame* PopScannedFrame();
-  bool TryEvictPage(Frame& frame);
+  // Compacts a frame that awaits a change, if it can.
+  bool TryEvictPage(Frame& frame, LoopIndex loop);
   bool TryCompactPage(Frame& frame, LoopIndex loop);
   // For a frame that has left the table.
   void ResetFrame(Frame& frame);

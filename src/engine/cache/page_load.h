@@ -57,6 +57,8 @@ struct PageLoad {
   const Access access;
   // Of the key, if the load reads one cell.
   const std::optional<size_t> key_hash;
+  // The cell is about to be changed, which Frame::awaits_change takes over.
+  const bool is_for_change = false;
   // On the writer, another key or the whole page has been requested, so an upgrade follows the cell's read at once.
   bool needs_upgrade = false;
   // A replica has skipped records since the load began, or has received one for a partial page.

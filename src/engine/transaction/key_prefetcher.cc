@@ -117,8 +117,13 @@ void KeyPrefetcher::ResumeDescents(const CallContext& context) {
   for (const KeyDescent& descent : descents_) {
     if (descent.state == State::kMissing) pool_.GetFrames().GetTable().PrefetchFrame(descent.page_id);
   }
+  bool has_restarted_loads = false;
   for (KeyDescent& descent : descents_) {
     if (descent.state != State::kMissing) continue;
+    // Pages that have been evicted meanwhile are read together.
+    if (pool_.FindFrame(descent.page_id) == nullptr && !std::exchange(has_restarted_loads, true)) {
+      PrefetchMissingPages(context.loop);
+    }
     descent.needs_only_cell ? pool_.LoadLeaf(descent.page_id, descent.GetQuery(), context)
                             : pool_.LoadPage(descent.page_id, context);
     // If the load has failed, the key's statement repeats it and reports the error.

@@ -466,6 +466,19 @@ TEST_F(CellReadTest, UpgradeForSecondKeyOverlapsOtherReadsAndDelaysNoOtherTransa
   });
 }
 
+TEST_F(CellReadTest, CellThatAwaitsChangeOutlastsEvictionOfItsFrame) {
+  RunCellTest([&] {
+    writer->Run([&](Transaction& transaction) {
+      EXPECT_EQ(LockValue(transaction, tree, MakeKey(kPresentKey)), kRow);
+      ApplyChange(transaction, {kPresentKey, std::string(kRow.size(), 'n')});
+      EvictLeaves(*writer);
+      EXPECT_EQ(CountProbe("unchanged_frame_compacted"), 1);
+      ResetCounts();
+    });
+    EXPECT_EQ(CountReads(), 0);
+  });
+}
+
 TEST_F(CellReadTest, TwoAnnouncedKeysOfOneLeafTakeOneRead) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {
