@@ -1,13 +1,16 @@
 #include "rpc/session_link.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/polling_hints.h"
 #include "runtime/probe.h"
+#include "runtime/processor.h"
 #include "runtime/tcp_options.h"
+#include "runtime/working_set.h"
 
 namespace hexad {
 namespace {
@@ -50,12 +53,41 @@ absl::Status SessionLink::Run() {
 }
 
 absl::Status SessionLink::ReceiveFrames() {
-  for (size_t frame_count = 1;; ++frame_count) {
-    if (frame_count % kFramesPerYield == 0) Yield();
+  std::array<SessionFrame, kFramesPerYield> storage;
+  for (size_t frame_count = 0;;) {
+    std::span<SessionFrame> frames = std::span(storage).subspan(frame_count);
+    const absl::Status receive_status = ReceiveFrameBatch(frames);
+    if (frames.size() > 1) PrefetchSessions(frames);
+    for (const SessionFrame& frame : frames) HEXAD_RETURN_IF_ERROR(HandleFrame(frame));
+    HEXAD_RETURN_IF_ERROR(receive_status);
+    frame_count = (frame_count + frames.size()) % kFramesPerYield;
+    if (frame_count == 0) Yield();
+  }
+}
+
+absl::Status SessionLink::ReceiveFrameBatch(std::span<SessionFrame>& frames) {
+  const std::span<SessionFrame> storage = std::exchange(frames, {});
+  do {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view bytes,
                            channel_.HasBufferedFrame() ? channel_.ReceiveFrame(kNoDeadline) : WaitForFrame());
-    HEXAD_ASSIGN_OR_RETURN(const SessionFrame frame, ParseSessionFrame(bytes));
-    HEXAD_RETURN_IF_ERROR(HandleFrame(frame));
+    HEXAD_ASSIGN_OR_RETURN(storage[frames.size()], ParseSessionFrame(bytes));
+    frames = storage.first(frames.size() + 1);
+  } while (frames.size() < storage.size() && channel_.HasBufferedFrame());
+  return absl::OkStatus();
+}
+
+// Delivering a frame is a chain of cache misses. Each pass overlaps one step of all the frames' chains.
+void SessionLink::PrefetchSessions(std::span<const SessionFrame> frames) const {
+  for (const SessionFrame& frame : frames) sessions_.prefetch(frame.session_id);
+  std::array<const SessionStream*, kFramesPerYield> sessions{};
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const auto found = sessions_.find(frames[index].session_id);
+    if (found == sessions_.end()) continue;
+    sessions[index] = found->second;
+    PrefetchBytes<PrefetchLineToWrite>(GetObjectBytes(*found->second));
+  }
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (sessions[index] != nullptr) sessions[index]->PrefetchReader(frames[index].payload.size());
   }
 }
 

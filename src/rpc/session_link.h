@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -67,6 +68,9 @@ class SessionLink {
   friend class SessionStream;
 
   absl::Status ReceiveFrames();
+  // Waits for one frame, and adds those that are buffered, up to the size of `frames`.
+  absl::Status ReceiveFrameBatch(std::span<SessionFrame>& frames);
+  void PrefetchSessions(std::span<const SessionFrame> frames) const;
   absl::StatusOr<std::string_view> WaitForFrame();
   absl::Status HandleFrame(const SessionFrame& frame);
   absl::Status HandleOpen(const SessionFrame& frame);

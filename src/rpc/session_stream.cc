@@ -7,6 +7,8 @@
 #include "rpc/session_link.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
+#include "runtime/processor.h"
+#include "runtime/working_set.h"
 
 namespace hexad {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 constexpr size_t kMinCreditBytes = kSessionWindowBytes / 4;
 // An empty input buffer keeps this capacity.
 constexpr size_t kMaxIdleCapacity = size_t{16} << 10;
+// The processor follows a longer copy by itself.
+constexpr size_t kMaxPrefetchedInputBytes = 2048;
 
 absl::Status MakeClosedError() { return absl::UnavailableError("the proxied session is closed"); }
 
@@ -32,6 +36,7 @@ absl::StatusOr<size_t> SessionStream::Read(std::span<char> buffer, TimePoint dea
   while (read_bytes == 0) {
     if (link_ == nullptr) return MakeClosedError();
     read_buffer_ = buffer;
+    reader_address_ = GetFiberAddress();
     const bool is_notified = readable_.Wait(deadline);
     read_bytes = buffer.size() - std::exchange(read_buffer_, {}).size();
     if (is_closed_) return MakeClosedError();
@@ -61,6 +66,12 @@ void SessionStream::ReturnCredit(size_t read_bytes) {
   AppendVarint(uncredited_bytes_, payload);
   link_->QueueFrame({id_, SessionFrame::Kind::kCredit, payload});
   receive_window_bytes_ += std::exchange(uncredited_bytes_, 0);
+}
+
+void SessionStream::PrefetchReader(size_t byte_count) const {
+  PrefetchLineToWrite(reader_address_);
+  PrefetchBytes<PrefetchLineToWrite>(
+      {read_buffer_.data(), std::min({byte_count, read_buffer_.size(), kMaxPrefetchedInputBytes})});
 }
 
 absl::Status SessionStream::HandleData(std::string_view data) {

@@ -49,6 +49,8 @@ class SessionStream final : public Stream, public InputOffsets {
 
   SessionStream(SessionLink& link, uint64_t id, std::string client_address);
 
+  // Precedes HandleData with `byte_count` bytes.
+  void PrefetchReader(size_t byte_count) const;
   absl::Status HandleData(std::string_view data);
   absl::Status HandleCredit(std::string_view payload);
   void DetachFromLink();
@@ -64,6 +66,8 @@ class SessionStream final : public Stream, public InputOffsets {
 
   // The unfilled part of a suspended Read's buffer. Data goes there first, and the rest to `input_`.
   std::span<char> read_buffer_;
+  // See GetFiberAddress. Of the last Read that was suspended.
+  const void* reader_address_ = nullptr;
   std::string input_;
   size_t input_offset_ = 0;
   size_t receive_window_bytes_;

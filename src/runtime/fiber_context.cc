@@ -75,6 +75,10 @@ Fiber& Fiber::GetCurrent() {
   return *current_fiber;
 }
 
+void SetWorkingSet(const WorkingSet& working_set) { Fiber::GetCurrent().SetWorkingSet(working_set); }
+
+const void* GetFiberAddress() { return current_fiber; }
+
 void Fiber::Destroy() {
   const std::span<char> stack = stack_;
   this->~Fiber();
@@ -107,12 +111,13 @@ void Fiber::Schedule() {
 // Thousands of sessions take turns, so each stack has left the processor's caches and its TLB by its next turn.
 void Fiber::PrefetchNextScheduled() {
   if (next_scheduled_ != nullptr) {
-    PrefetchLine(std::exchange(next_scheduled_, nullptr));
+    PrefetchBytes({reinterpret_cast<const char*>(std::exchange(next_scheduled_, nullptr)), 2 * kCacheLineBytes});
     PrefetchBytes({static_cast<const char*>(next_scheduled_frames_), kPrefetchedFrameBytes});
   }
 }
 
 void Fiber::Resume() {
+  for (const std::string_view bytes : working_set_) PrefetchBytes<PrefetchLineToWrite>(bytes);
   // With thousands of sessions, a stack has left the processor's cache by the time that its fiber runs again.
   PrefetchBytes<PrefetchLineToWrite>({static_cast<const char*>(other_context_) - kPrefetchedCalleeBytes,
                                       kPrefetchedCalleeBytes + kPrefetchedCallerBytes});

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "runtime/event_loop.h"
+#include "runtime/working_set.h"
 
 namespace hexad {
 
@@ -23,6 +24,7 @@ class Fiber {
   Fiber& operator=(const Fiber&) = delete;
 
   [[nodiscard]] EventLoop& GetLoop() const { return loop_; }
+  void SetWorkingSet(const WorkingSet& working_set) { working_set_ = working_set; }
 
   // Switches to the task that resumed this fiber. Only from this fiber.
   void Suspend();
@@ -81,6 +83,8 @@ class Fiber {
   // The fiber that this thread scheduled after this one, and its innermost frames. Only prefetched: it may have ended.
   const Fiber* next_scheduled_ = nullptr;
   const void* next_scheduled_frames_ = nullptr;
+  // In the next cache line.
+  WorkingSet working_set_;
 
   Task body_;
   std::span<char> stack_;

@@ -36,7 +36,7 @@ bool IsCopyMessage(FrontendMessage type) {
 
 }  // namespace
 
-Message ClientChannel::ReceiveMessage() {
+Message ClientChannel::ReceiveAnyMessage() {
   ApplyBackpressure();
   const Message message = ReadMessage(/*is_between_statements=*/true);
   if (std::exchange(is_between_requests_, false) || IsCopyMessage(message.type)) BeginRequest(message.type);
@@ -104,14 +104,6 @@ void ClientChannel::WaitForInput() {
   if (reader_.GetBufferedBytes().empty()) FillInput(/*is_between_statements=*/true);
 }
 
-std::optional<Message> ClientChannel::PeekMessage() const {
-  std::string_view input = GetBufferedInput();
-  if (input.size() < kTypedHeaderBytes || IsFlushDue() || IsClosed()) return std::nullopt;
-  const size_t length = sql::LoadBigEndian<uint32_t>(input.substr(1));
-  if (length < sizeof(uint32_t) || length > options_.max_message_bytes) return std::nullopt;
-  return ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
-}
-
 void ClientChannel::Rewind(const Checkpoint& checkpoint) {
   reader_.Rewind(checkpoint.payload);
   output_.TruncateUnsealed(checkpoint.unsealed_bytes);
@@ -163,6 +155,8 @@ void ClientChannel::FillInput(bool is_between_statements) {
     throw;
   }
   is_idle_ = false;
+  output_.PrefetchBuffers();
+  session_->PrefetchState();
   ThrowIfClosed();
 }
 
@@ -207,11 +201,6 @@ void ClientChannel::AppendCloseComplete() {
   completion_begin_ = output_.GetUnsealedBytes();
   AppendMessage(BackendMessage::kCloseComplete, GetHeldOutput());
   completion_end_ = output_.GetUnsealedBytes();
-}
-
-size_t ClientChannel::CountBytesBeforeTrailingCompletion() const {
-  const size_t unsealed_bytes = output_.GetUnsealedBytes();
-  return unsealed_bytes == completion_end_ ? completion_begin_ : unsealed_bytes;
 }
 
 void ClientChannel::DiscardTrailingCompletion() { output_.TruncateUnsealed(CountBytesBeforeTrailingCompletion()); }
@@ -287,12 +276,6 @@ void ClientChannel::CloseIfTerminated() {
 void ClientChannel::PrepareToCommit() {
   CloseIfTerminated();
   if (stream_.IsKnownClosedByPeer()) CloseIfDisconnected();
-}
-
-bool ClientChannel::IsFlushDue() const {
-  // A completion does not cause a flush by itself, so that a failed commit can still discard it.
-  return CountBytesBeforeTrailingCompletion() >= options_.max_buffered_output_bytes / 16 ||
-         output_.GetUnsentBytes() > options_.max_buffered_output_bytes;
 }
 
 void ClientChannel::ApplyBackpressure() {

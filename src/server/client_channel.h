@@ -40,7 +40,13 @@ class ClientChannel final : public sql::Client {
   void SetSession(sql::Session& session) { session_ = &session; }
 
   // Suspends until a whole message has arrived. A framing error or the idle-in-transaction timeout closes the channel.
-  Message ReceiveMessage();
+  Message ReceiveMessage() {
+    const std::optional<Message> message = is_between_requests_ ? std::nullopt : PeekMessage();
+    if (!message || !IsInsideRequest(message->type) || is_termination_requested_) return ReceiveAnyMessage();
+    reader_.DiscardBytes(kTypedHeaderBytes + message->payload.size());
+    ++received_message_count_;
+    return *message;
+  }
   // The same, but returns once any input is buffered, and consumes none.
   void WaitForInput();
   // Buffers more input if that needs no wait. Earlier messages' payloads become invalid. Never throws.
@@ -63,7 +69,13 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
 
   // The next message, if ReceiveMessage would return it without flushing, suspending or throwing.
-  [[nodiscard]] std::optional<Message> PeekMessage() const;
+  [[nodiscard]] std::optional<Message> PeekMessage() const {
+    std::string_view input = GetBufferedInput();
+    if (input.size() < kTypedHeaderBytes || IsFlushDue() || IsClosed()) return std::nullopt;
+    const size_t length = sql::LoadBigEndian<uint32_t>(input.substr(1));
+    if (length < sizeof(uint32_t) || length > options_.max_message_bytes) return std::nullopt;
+    return ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+  }
   // `payload` is that of the message that was received last.
   [[nodiscard]] Checkpoint GetCheckpoint(std::string_view payload) const {
     return {payload, output_.GetUnsealedBytes(), barrier_, pending_statement_, pending_catalog_lsn_};
@@ -136,17 +148,31 @@ class ClientChannel final : public sql::Client {
   void PrepareToCommit() override;
 
  private:
+  // The messages that a pipeline mostly consists of, for which ReceiveAnyMessage has no special rule.
+  static bool IsInsideRequest(FrontendMessage type) {
+    return type == FrontendMessage::kBind || type == FrontendMessage::kDescribe || type == FrontendMessage::kExecute;
+  }
+  Message ReceiveAnyMessage();
   void BeginRequest(FrontendMessage first_type);
   // These two require `cancel_mutex_`.
   void CancelRequestsLocked(uint64_t input_offset);
   void DeliverCancellation();
   // The unflushed bytes that DiscardTrailingCompletion would leave.
-  [[nodiscard]] size_t CountBytesBeforeTrailingCompletion() const;
+  [[nodiscard]] size_t CountBytesBeforeTrailingCompletion() const {
+    const size_t unsealed_bytes = output_.GetUnsealedBytes();
+    return unsealed_bytes == completion_end_ ? completion_begin_ : unsealed_bytes;
+  }
   void HoldFor(const engine::OutputBarrier& barrier);
   // Returns the buffer for a row of `row_statement_`.
   std::string& GetRowOutput();
   void ClearPendingStatement();
-  [[nodiscard]] bool IsFlushDue() const;
+  [[nodiscard]] bool IsFlushDue() const {
+    const size_t unsent_bytes = output_.GetUnsentBytes();
+    const size_t max_bytes = options_.max_buffered_output_bytes;
+    // A completion does not cause a flush by itself, so that a failed commit can still discard it.
+    return unsent_bytes >= max_bytes / 16 &&
+           (CountBytesBeforeTrailingCompletion() >= max_bytes / 16 || unsent_bytes > max_bytes);
+  }
   Message ReadMessage(bool is_between_statements);
   std::optional<Message> TakeMessage(size_t max_bytes);
   // Consumes the next message, whose header is buffered, without buffering its payload.

@@ -7,6 +7,7 @@
 #include "engine/sql_state.h"
 #include "runtime/fiber.h"
 #include "runtime/heap_arena.h"
+#include "runtime/working_set.h"
 
 namespace hexad::server {
 namespace {
@@ -102,6 +103,8 @@ bool Connection::ServeSession(absl::FunctionRef<bool()> should_move) {
   StartSender();
   try {
     if (login_) OpenSession();
+    const auto [session_bytes, transaction_bytes] = session_->GetWorkingSet();
+    SetWorkingSet({GetObjectBytes(*this), session_bytes, transaction_bytes});
     processor_->ProcessMessages(should_move);
     if (!output_.IsClosed() && PauseSender()) return true;
   } catch (const engine::Error& error) {

@@ -78,7 +78,10 @@ class MessageWriter {
 };
 
 // Appends a message that has no payload.
-inline void AppendMessage(BackendMessage type, std::string& output) { MessageWriter(type, output); }
+inline void AppendMessage(BackendMessage type, std::string& output) {
+  const char message[] = {static_cast<char>(type), 0, 0, 0, sizeof(uint32_t)};
+  output.append(message, sizeof(message));
+}
 
 // The format of item `index`, given the list in a Bind message: none means text, and one applies to all items.
 inline sql::Format SelectFormat(std::span<const sql::Format> formats, size_t index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -11,6 +12,7 @@
 #include "engine/engine.h"
 #include "engine/error.h"
 #include "runtime/network.h"
+#include "runtime/processor.h"
 #include "runtime/synchronization.h"
 
 namespace hexad {
@@ -57,6 +59,12 @@ class OutputQueue
   std::string& GetBuffer() { return buffer_; }
   [[nodiscard]] size_t GetUnsealedBytes() const { return buffer_.size() - GetSealedBytes(); }
   [[nodiscard]] size_t GetUnsentBytes() const { return buffer_.size() + bytes_in_flight_.size(); }
+
+  // Precedes a request, before which the session has been idle.
+  void PrefetchBuffers() const {
+    PrefetchBytes<PrefetchLineToWrite>({buffer_.data(), std::min<size_t>(buffer_.capacity(), 4 * kCacheLineBytes)});
+    PrefetchLineToWrite(ranges_.data());
+  }
 
   void TruncateUnsealed(size_t kept_bytes) { buffer_.resize(GetSealedBytes() + kept_bytes); }
 

@@ -2,7 +2,6 @@
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
-#include "server/message_writer.h"
 
 namespace hexad::server {
 
@@ -12,47 +11,44 @@ sql::TypeId ResolveParameterType(uint32_t oid) {
   throw engine::Error(sql_state::kFeatureNotSupported, "parameters of the type with OID {} are not supported", oid);
 }
 
-void ReadFormats(FieldReader& fields, std::vector<sql::Format>& formats) {
-  formats.clear();
-  for (auto count = fields.ReadInteger<uint16_t>(); count > 0; --count) {
-    const auto format = sql::Format{fields.ReadInteger<int16_t>()};
-    if (format != sql::Format::kText && format != sql::Format::kBinary) {
+FormatList::FormatList(FieldReader& fields) {
+  const size_t count = fields.ReadInteger<uint16_t>();
+  codes_ = fields.ReadBytes(count * sizeof(sql::Format));
+  for (size_t index = 0; index < count; ++index) {
+    if (const sql::Format format = GetFormat(index); format != sql::Format::kText && format != sql::Format::kBinary) {
       throw engine::Error(sql_state::kInvalidParameterValue, "unsupported format code: {}", static_cast<int>(format));
     }
-    formats.push_back(format);
   }
 }
 
-void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, std::string_view item_name) {
-  if (formats.size() > 1 && formats.size() != item_count) {
-    throw engine::Error(sql_state::kProtocolViolation, "bind message has {} formats for {} {}", formats.size(),
-                        item_count, item_name);
+void FormatList::CheckCount(size_t item_count, std::string_view item_name) const {
+  if (GetCount() > 1 && GetCount() != item_count) [[unlikely]] {
+    throw engine::Error(sql_state::kProtocolViolation, "bind message has {} formats for {} {}", GetCount(), item_count,
+                        item_name);
   }
-}
-
-void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::ValueContext& context,
-                   sql::Value& value) {
-  constexpr uint32_t kNullLength = UINT32_MAX;
-  const auto length = fields.ReadInteger<uint32_t>();
-  if (length == kNullLength) {
-    value = std::monostate();
-    return;
-  }
-  sql::DecodeValue(type, format, fields.ReadBytes(length), context, value);
 }
 
 void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
-                    const sql::ValueContext& context, std::vector<sql::Format>& formats, std::span<sql::Value> values) {
-  ReadFormats(fields, formats);
+                    const sql::ValueContext& context, std::span<sql::Value> values) {
+  constexpr uint32_t kNullLength = UINT32_MAX;
+  const FormatList formats(fields);
   const size_t parameter_count = fields.ReadInteger<uint16_t>();
-  CheckFormatCount(formats, parameter_count, "parameters");
+  formats.CheckCount(parameter_count, "parameters");
   if (parameter_count != types.size()) {
     throw engine::Error(sql_state::kProtocolViolation,
                         "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
                         parameter_count, statement_name, types.size());
   }
-  for (size_t i = 0; i < parameter_count; ++i) {
-    ReadParameter(fields, types[i], SelectFormat(formats, i), context, values[i]);
+  for (size_t index = 0; index < parameter_count; ++index) {
+    const auto length = fields.ReadInteger<uint32_t>();
+    const sql::Format format = formats.GetFormat(index);
+    if (length == kNullLength) {
+      values[index] = std::monostate();
+    } else if (format == sql::Format::kBinary && types[index] == sql::TypeId::kInt8 && length == sizeof(int64_t)) {
+      values[index] = fields.ReadInteger<int64_t>();
+    } else {
+      sql::DecodeValue(types[index], format, fields.ReadBytes(length), context, values[index]);
+    }
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
+#include <string_view>
 
 #include "server/message_reader.h"
 #include "sql/types.h"
@@ -13,18 +13,28 @@ namespace hexad::server {
 // Returns kUnknown for OID 0. Throws 0A000 for an unsupported type.
 sql::TypeId ResolveParameterType(uint32_t oid);
 
-// Reads a count and that many format codes.
-void ReadFormats(FieldReader& fields, std::vector<sql::Format>& formats);
+// The format codes of a Bind message, in its payload.
+class FormatList {
+ public:
+  // Reads a count and that many codes.
+  explicit FormatList(FieldReader& fields);
 
-// Throws 08P01 unless `formats` has no entry, one, or `item_count`.
-void CheckFormatCount(std::span<const sql::Format> formats, size_t item_count, std::string_view item_name);
+  [[nodiscard]] size_t GetCount() const { return codes_.size() / sizeof(sql::Format); }
+  // As SelectFormat.
+  [[nodiscard]] sql::Format GetFormat(size_t index) const {
+    if (codes_.empty()) return sql::Format::kText;
+    const size_t offset = GetCount() == 1 ? 0 : index * sizeof(sql::Format);
+    return sql::Format{sql::LoadBigEndian<int16_t>({codes_.data() + offset, sizeof(sql::Format)})};
+  }
+  // Throws 08P01 unless there is no code, one, or `item_count`.
+  void CheckCount(size_t item_count, std::string_view item_name) const;
 
-// Reads one length-prefixed value or NULL.
-void ReadParameter(FieldReader& fields, sql::TypeId type, sql::Format format, const sql::ValueContext& context,
-                   sql::Value& value);
+ private:
+  std::string_view codes_;
+};
 
-// Reads the parameter formats and values of a Bind message. `formats` is scratch space.
+// Reads the parameter formats and values of a Bind message.
 void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
-                    const sql::ValueContext& context, std::vector<sql::Format>& formats, std::span<sql::Value> values);
+                    const sql::ValueContext& context, std::span<sql::Value> values);
 
 }  // namespace hexad::server

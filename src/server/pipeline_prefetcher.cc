@@ -10,11 +10,12 @@ namespace {
 
 // More than an input buffer of the usual size holds.
 constexpr size_t kMaxLaterBindCount = 2048;
+constexpr size_t kMaxDecodedBytesBeforeRelease = size_t{1} << 20;
 
 }  // namespace
 
 PipelinePrefetcher::PipelinePrefetcher(sql::Session& session, ClientChannel& channel, size_t max_message_bytes,
-                                       const std::shared_ptr<sql::PreparedStatement>& unnamed_statement)
+                                       const sql::StatementPointer& unnamed_statement)
     : session_(session),
       reader_(session.GetSpeculativeReader()),
       channel_(channel),
@@ -52,8 +53,8 @@ void PipelinePrefetcher::Reset() {
     // pages are cached, pairing a lone statement with it still overlaps their processor cache misses.
     if (expects_misses) payload = ConsumeBind(rest = input, /*stops_at_sync=*/true);
     for (; payload && batch_size_ < kMaxBatchSize; payload = ConsumeBind(rest, /*stops_at_sync=*/true)) {
-      const sql::PreparedStatement* const next_statement = DecodeBind(*payload);
-      announce(next_statement, parameters_);
+      const sql::PreparedStatement* const next_statement = DecodeBind(*payload, parameters);
+      announce(next_statement, parameters);
     }
   }
   if (!later_binds_.empty()) RemoveLaterBinds(std::clamp<size_t>(batch_size_, 1, later_binds_.size()));
@@ -116,8 +117,9 @@ void PipelinePrefetcher::RequestLaterReads(std::string_view input) {
 }
 
 void PipelinePrefetcher::RequestReads(std::string_view bind_payload) {
-  if (const sql::PreparedStatement* const statement = DecodeBind(bind_payload)) {
-    session_.RequestReads(*statement, parameters_);
+  std::span<const sql::Value> parameters;
+  if (const sql::PreparedStatement* const statement = DecodeBind(bind_payload, parameters)) {
+    session_.RequestReads(*statement, parameters);
   }
 }
 
@@ -136,7 +138,17 @@ std::optional<std::string_view> PipelinePrefetcher::ConsumeBind(std::string_view
   return std::nullopt;
 }
 
-const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view payload) {
+const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view payload,
+                                                             std::span<const sql::Value>& parameters) {
+  // No hint suspends, so all sessions of a thread use the same values, which stay in the processor's cache.
+  thread_local std::vector<sql::Value> values;
+  thread_local size_t decoded_bytes = 0;
+  // Their strings keep their capacity, which the sizes of the messages bound.
+  if (decoded_bytes > kMaxDecodedBytesBeforeRelease) {
+    values = std::vector<sql::Value>();
+    decoded_bytes = 0;
+  }
+  decoded_bytes += payload.size();
   try {
     FieldReader fields(payload);
     fields.ReadString();
@@ -145,8 +157,9 @@ const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view pa
         (name.empty() ? unnamed_statement_ : session_.FindStatement(name)).get();
     if (statement == nullptr) return nullptr;
     const std::span<const sql::TypeId> types = statement->GetParameterTypes();
-    parameters_.resize(types.size());
-    ReadParameters(fields, name, types, session_.GetValueContext(/*is_speculative=*/true), formats_, parameters_);
+    if (values.size() < types.size()) values.resize(types.size());
+    parameters = std::span(values).first(types.size());
+    ReadParameters(fields, name, types, session_.GetValueContext(/*is_speculative=*/true), values);
     return statement;
   } catch (const engine::Error&) {
     RecordProbe("server.prefetch_error");

@@ -21,7 +21,7 @@ namespace hexad::server {
 class PipelinePrefetcher final : public sql::Pipeline {
  public:
   PipelinePrefetcher(sql::Session& session, ClientChannel& channel, size_t max_message_bytes,
-                     const std::shared_ptr<sql::PreparedStatement>& unnamed_statement);
+                     const sql::StatementPointer& unnamed_statement);
   ~PipelinePrefetcher() override;
   PipelinePrefetcher(const PipelinePrefetcher&) = delete;
   PipelinePrefetcher& operator=(const PipelinePrefetcher&) = delete;
@@ -63,14 +63,14 @@ class PipelinePrefetcher final : public sql::Pipeline {
   void RequestReads(std::string_view bind_payload);
   // Consumes `input` through the next Bind message and returns its payload, unless it may not be interpreted yet.
   std::optional<std::string_view> ConsumeBind(std::string_view& input, bool stops_at_sync = false) const;
-  // Sets `parameters_`. Returns null if the message is invalid.
-  const sql::PreparedStatement* DecodeBind(std::string_view payload);
+  // Returns null if the message is invalid. `parameters` are valid until the thread's next call.
+  const sql::PreparedStatement* DecodeBind(std::string_view payload, std::span<const sql::Value>& parameters);
 
   sql::Session& session_;
   engine::SpeculativeReader& reader_;
   ClientChannel& channel_;
   const size_t max_message_bytes_;
-  const std::shared_ptr<sql::PreparedStatement>& unnamed_statement_;
+  const sql::StatementPointer& unnamed_statement_;
 
   // Zero if the last Bind message was alone, or has been discarded.
   size_t batch_size_ = 0;
@@ -87,9 +87,6 @@ class PipelinePrefetcher final : public sql::Pipeline {
   // From their front, since the last lookahead.
   size_t removed_count_ = 0;
   bool has_waited_ = false;
-
-  std::vector<sql::Format> formats_;
-  std::vector<sql::Value> parameters_;
 };
 
 }  // namespace hexad::server

@@ -236,24 +236,27 @@ void QueryProcessor::HandleParse(FieldReader& fields) {
 void QueryProcessor::HandleBind(FieldReader& fields) {
   const std::string_view portal_name = fields.ReadString();
   const std::string_view statement_name = fields.ReadString();
-  const StatementPointer& statement = FindStatement(statement_name);
+  const StatementPointer statement = FindStatement(statement_name);
   BoundPortal& bound = BindPortal(portal_name, statement);
+  const std::span<sql::Value> parameters = bound.portal->GetParameters();
   ReadParameters(fields, statement_name, statement->GetParameterTypes(),
-                 session_.GetValueContext(/*is_speculative=*/false), parameter_formats_, bound.portal->GetParameters());
-  ReadFormats(fields, result_formats_);
+                 session_.GetValueContext(/*is_speculative=*/false), parameters);
+  const FormatList result_formats(fields);
   fields.ExpectEnd();
-  if (!statement->ReturnsRows()) result_formats_.clear();
-  if (result_formats_.size() > 1) {
-    CheckFormatCount(result_formats_, statement->GetResultColumns().size(), "result columns");
+  bound.result_formats.clear();
+  if (statement->ReturnsRows()) {
+    result_formats.CheckCount(statement->GetResultColumns().size(), "result columns");
+    for (size_t index = 0; index < result_formats.GetCount(); ++index) {
+      bound.result_formats.push_back(result_formats.GetFormat(index));
+    }
   }
-  bound.result_formats = result_formats_;
   if (!IsExecuteNext(portal_name)) [[unlikely]] {
     FinishDeferredStatements();
     session_.OpenPortal(*bound.portal);
   }
   bound.statement = statement;
   AppendMessage(BackendMessage::kBindComplete, channel_.GetStatementOutput(*statement));
-  prefetcher_.HandleBind(*statement, bound.portal->GetParameters());
+  prefetcher_.HandleBind(*statement, parameters);
 }
 
 bool QueryProcessor::IsExecuteNext(std::string_view portal_name) const {
@@ -283,7 +286,8 @@ void QueryProcessor::HandleDescribe(FieldReader& fields) {
     DescribeResult(*bound.statement, bound.result_formats);
     return;
   }
-  const sql::PreparedStatement& statement = *FindStatement(target.name);
+  const StatementPointer found_statement = FindStatement(target.name);
+  const sql::PreparedStatement& statement = *found_statement;
   session_.CheckDescribable(statement);
   {
     const std::span<const sql::TypeId> types = statement.GetParameterTypes();
@@ -372,7 +376,7 @@ void QueryProcessor::HandleClose(FieldReader& fields) {
   channel_.AppendCloseComplete();
 }
 
-const QueryProcessor::StatementPointer& QueryProcessor::FindStatement(std::string_view name) {
+QueryProcessor::StatementPointer QueryProcessor::FindStatement(std::string_view name) {
   if (!name.empty()) return session_.FindStatement(name);
   if (unnamed_statement_ == nullptr) {
     throw engine::Error(sql_state::kInvalidSqlStatementName, "unnamed prepared statement does not exist");

@@ -34,7 +34,7 @@ class QueryProcessor {
   void ProcessMessages(absl::FunctionRef<bool()> should_pause);
 
  private:
-  using StatementPointer = std::shared_ptr<sql::PreparedStatement>;
+  using StatementPointer = sql::StatementPointer;
 
   struct BoundPortal {
     std::unique_ptr<sql::Portal> portal;
@@ -69,7 +69,7 @@ class QueryProcessor {
   // Returns false if there were none.
   bool UndoDeferredStatements();
 
-  const StatementPointer& FindStatement(std::string_view name);
+  StatementPointer FindStatement(std::string_view name);
   BoundPortal& FindPortal(std::string_view name);
   // Returns the portal called `name`, bound to `statement`, and not yet marked as open.
   BoundPortal& BindPortal(std::string_view name, const StatementPointer& statement);
@@ -82,9 +82,6 @@ class QueryProcessor {
   StatementPointer unnamed_statement_;
   BoundPortal unnamed_portal_;
   std::map<std::string, BoundPortal, std::less<>> named_portals_;
-  std::vector<sql::Format> parameter_formats_;
-  // Those of the last Bind message, whose count may be invalid.
-  std::vector<sql::Format> result_formats_;
   bool is_skipping_to_sync_ = false;
   // The session's last commit before the last ReadyForQuery.
   Lsn previous_commit_lsn_;

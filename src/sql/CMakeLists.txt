@@ -113,6 +113,7 @@ hexad_add_library(sql
     session/session_statement.cc
     session/settings.cc
     session/startup_parameters.cc
+    session/statement_map.cc
     session/statement_planner.cc
     session/statement_preparer.cc
     session/transaction_block.cc

@@ -1,6 +1,9 @@
 // The SQL layer as the wire protocol sees it. Methods may suspend, and throw engine::Error.
 #pragma once
 
+#include <array>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -52,7 +55,7 @@ class Client {
 class ParsedStatement;
 
 // An analyzed statement. It plans again by itself after a schema change. Its session's fiber owns it.
-class PreparedStatement {
+class PreparedStatement : public boost::intrusive_ref_counter<PreparedStatement, boost::thread_unsafe_counter> {
  public:
   virtual ~PreparedStatement() = default;
   [[nodiscard]] virtual std::span<const TypeId> GetParameterTypes() const = 0;
@@ -61,6 +64,9 @@ class PreparedStatement {
   // Covers the catalog that the statement's validity and description were derived from.
   [[nodiscard]] virtual Lsn GetCatalogLsn() const = 0;
 };
+
+// Each execution copies it several times, so its count is not atomic.
+using StatementPointer = boost::intrusive_ptr<PreparedStatement>;
 
 struct ExecutionResult {
   // Such as "INSERT 0 1". Empty for an empty query. Valid until the session's next call.
@@ -116,11 +122,10 @@ class Session {
   // A null `statement` is the empty query. Missing and kUnknown parameter types are inferred. The session keeps the
   // result under `name`, unless that is empty, until CloseStatement, DEALLOCATE or DISCARD. The statement's table is
   // locked first, until the transaction ends.
-  virtual std::shared_ptr<PreparedStatement> Prepare(std::string_view name,
-                                                     std::shared_ptr<const ParsedStatement> statement,
-                                                     std::span<const TypeId> parameter_types) = 0;
+  virtual StatementPointer Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> statement,
+                                   std::span<const TypeId> parameter_types) = 0;
   // Throws 26000 if absent.
-  virtual const std::shared_ptr<PreparedStatement>& FindStatement(std::string_view name) = 0;
+  virtual StatementPointer FindStatement(std::string_view name) = 0;
   virtual void CloseStatement(std::string_view name) = 0;
   // The query of the open cursor that DECLARE has given `name`, or null.
   virtual const PreparedStatement* FindCursorStatement(std::string_view name) = 0;
@@ -130,13 +135,17 @@ class Session {
   // A session has few portals without a name, so only the memory of the named ones is limited. Throws 53200.
   virtual std::unique_ptr<Portal> CreatePortal(std::string_view name) = 0;
   std::unique_ptr<Portal> CreatePortal() { return CreatePortal(""); }
-  virtual void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) = 0;
+  virtual void Bind(Portal& portal, const StatementPointer& statement) = 0;
   // Follows Bind, unless Execute follows at once. Locks the statement's table and, for a SELECT, fixes what the portal
   // sees: the snapshot and the transaction's writes so far. Reads and locks no row.
   virtual void OpenPortal(Portal& portal) = 0;
   // Starts an implicit transaction if none is open. A `row_limit` of 0 means none.
   virtual ExecutionResult Execute(Portal& portal, uint64_t row_limit) = 0;
 
+  // The objects of the session and of its engine's transaction, for a WorkingSet.
+  [[nodiscard]] virtual std::array<std::string_view, 2> GetWorkingSet() const = 0;
+  // A hint that a request has arrived after a pause: prefetches what those objects refer to.
+  virtual void PrefetchState() const = 0;
   // A hint that `statement` will soon run with `parameters`: announces its row's keys to the engine. Returns true if it
   // reads nothing else. Never suspends, and an error leaves the session unchanged. Give at most 64 hints at a time, in
   // the order of execution.

@@ -182,11 +182,11 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
   const bool is_rewrite = has_foreign_keys_ && context_->foreign_keys.IsRewrite(table_, key);
   if (affects_foreign_keys_ || is_rewrite) old_row_.assign(row.begin(), row.end());
   for (size_t index = 0; index < assignments_.size(); ++index) {
-    assigned_values_[index] = EvaluateExpression(assignments_[index].value, row, *context_);
+    AssignValue(EvaluateExpression(assignments_[index].value, row, *context_), assigned_values_[index]);
   }
   for (auto& [encoder, old_entry] : changed_indexes_) encoder->EncodeEntry(row, key, old_entry);
   for (size_t index = 0; index < assignments_.size(); ++index)
-    row[assignments_[index].column] = assigned_values_[index];
+    AssignValue(assigned_values_[index], row[assignments_[index].column]);
   ValidateRow(row);
 
   codec_.EncodeStoredValue(row, stored_value_);

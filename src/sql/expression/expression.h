@@ -142,6 +142,15 @@ inline const Value& EvaluateExpression(const Expression& expression, std::span<c
   return EvaluateOperator(expression, row, context);
 }
 
+// As `target = source`, with the commonest representation inline.
+inline void AssignValue(const Value& source, Value& target) {
+  if (const auto* integer = std::get_if<int64_t>(&source)) {
+    target = *integer;
+  } else {
+    target = source;
+  }
+}
+
 inline bool IsTrue(const Value& value) { return !IsNull(value) && std::get<int64_t>(value) != 0; }
 inline bool IsFalse(const Value& value) { return !IsNull(value) && std::get<int64_t>(value) == 0; }
 

@@ -9,6 +9,7 @@ namespace {
 // Of all deferred statements of a transaction. Beyond the second limit, their memory is freed afterwards.
 constexpr size_t kMaxParameterBytes = size_t{256} << 10;
 constexpr size_t kMaxReusedParameterBytes = size_t{16} << 10;
+constexpr size_t kMaxSpareCount = 64;
 
 [[noreturn]] void ThrowChangedOutcome(const Plan& plan) {
   Error error(sql_state::kSerializationFailure, "could not serialize access due to a concurrent change");
@@ -31,6 +32,11 @@ bool TryWithoutLocks(absl::FunctionRef<void()> step) {
 
 }  // namespace
 
+std::vector<std::vector<DeferredStatements::Entry>>& DeferredStatements::GetSpareEntries() {
+  thread_local std::vector<std::vector<Entry>> spare_entries;
+  return spare_entries;
+}
+
 // A key's lock would precede the earlier statements' row locks, which a client could tell from a deadlock.
 bool DeferredStatements::CanDefer(const Plan& plan) const {
   return plan.can_defer_locks && (!plan.locks_referenced_keys || context_.settings.GetValues().defers_locks);
@@ -38,7 +44,7 @@ bool DeferredStatements::CanDefer(const Plan& plan) const {
 
 bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   if (portal.GetState() != SessionPortal::State::kBound) return false;
-  const std::shared_ptr<SessionStatement>& statement = portal.GetStatement();
+  const SessionStatementPointer& statement = portal.GetStatement();
   if (statement->plan == nullptr || !CanDefer(*statement->plan)) return false;
   block_.EnsureStarted();
   const std::span<const Value> parameters = portal.GetParameters();
@@ -50,11 +56,19 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   }
   block_.BeginEngineTransaction();
   if (!context_.transaction.TryDeferStatement()) return false;
-  if (IsEmpty()) foreign_key_state_ = context_.foreign_keys.GetState();
+  if (IsEmpty()) {
+    foreign_key_state_ = context_.foreign_keys.GetState();
+    if (auto& spare_entries = GetSpareEntries(); !spare_entries.empty()) {
+      entries_ = std::move(spare_entries.back());
+      spare_entries.pop_back();
+    }
+  }
   if (entry_count_ == entries_.size()) entries_.emplace_back();
   Entry& entry = entries_[entry_count_++];
   entry.statement = statement;
-  entry.parameters.assign(parameters.begin(), parameters.end());
+  entry.parameter_count = parameters.size();
+  if (entry.parameters.size() < parameters.size()) entry.parameters.resize(parameters.size());
+  for (size_t index = 0; index < parameters.size(); ++index) AssignValue(parameters[index], entry.parameters[index]);
   parameter_bytes_ += byte_count;
   return true;
 }
@@ -78,7 +92,7 @@ void DeferredStatements::RunStatement(Entry& entry, bool is_deferred) {
   Plan& plan = *lease.GetPlan();
   if (is_deferred && !CanDefer(plan)) ThrowChangedOutcome(plan);
   context_.has_loaded_first_pages = false;
-  context_.parameters = entry.parameters;
+  context_.parameters = std::span(entry.parameters).first(entry.parameter_count);
   const absl::Cleanup clear_parameters = [this] { context_.parameters = {}; };
   if (plan.Execute().row_count != 1) ThrowChangedOutcome(plan);
   context_.foreign_keys.FinishStatement();
@@ -120,7 +134,11 @@ void DeferredStatements::RollBackWrites() {
 
 void DeferredStatements::ClearEntries() {
   for (Entry& entry : std::span(entries_).first(entry_count_)) entry.statement.reset();
-  if (parameter_bytes_ > kMaxReusedParameterBytes) entries_.clear();
+  std::vector<Entry> entries = std::exchange(entries_, {});
+  if (auto& spare_entries = GetSpareEntries();
+      !entries.empty() && parameter_bytes_ <= kMaxReusedParameterBytes && spare_entries.size() < kMaxSpareCount) {
+    spare_entries.push_back(std::move(entries));
+  }
   entry_count_ = parameter_bytes_ = 0;
   are_revealed_ = false;
 }

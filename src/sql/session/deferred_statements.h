@@ -44,9 +44,14 @@ class DeferredStatements {
 
  private:
   struct Entry {
-    std::shared_ptr<SessionStatement> statement;
+    SessionStatementPointer statement;
+    // Those from `parameter_count` on only keep their capacity.
     Row parameters;
+    size_t parameter_count = 0;
   };
+
+  // The vectors that this thread's sessions have used last, which are still in the processor's cache.
+  static std::vector<std::vector<Entry>>& GetSpareEntries();
 
   [[nodiscard]] bool CanDefer(const Plan& plan) const;
   bool TryAddStatement(SessionPortal& portal);
@@ -60,7 +65,7 @@ class DeferredStatements {
   ExecutionContext& context_;
   TransactionBlock& block_;
   StatementPreparer& preparer_;
-  // Those from `entry_count_` on only keep their capacity.
+  // Taken from GetSpareEntries for the first statement. Those from `entry_count_` on only keep their capacity.
   std::vector<Entry> entries_;
   size_t entry_count_ = 0;
   size_t parameter_bytes_ = 0;

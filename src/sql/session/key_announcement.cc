@@ -23,7 +23,12 @@ bool AnnounceKey(const Plan& plan, const Index& index, ExecutionContext& context
 }  // namespace
 
 bool AnnounceKeys(const Plan& plan, std::span<const Value> parameters, bool is_in_transaction,
-                  ExecutionContext& context, std::string& key) {
+                  ExecutionContext& context) {
+  // Nothing here suspends.
+  thread_local std::string key;
+  const absl::Cleanup release_long_key = [] {
+    if (key.capacity() > 2 * engine::kMaxKeyBytes) std::string().swap(key);
+  };
   context.parameters = parameters;
   context.is_speculating = true;
   const absl::Cleanup end_speculation = [&context] { context.is_speculating = false; };

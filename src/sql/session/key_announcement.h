@@ -2,14 +2,13 @@
 #pragma once
 
 #include <span>
-#include <string>
 
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
 
-// Session::Prefetch, for a plan with a table. `key` is a reusable buffer.
+// Session::Prefetch, for a plan with a table.
 bool AnnounceKeys(const Plan& plan, std::span<const Value> parameters, bool is_in_transaction,
-                  ExecutionContext& context, std::string& key);
+                  ExecutionContext& context);
 
 }  // namespace hexad::sql

@@ -62,13 +62,13 @@ SessionPortal::SessionPortal(PortalSet& portals, ExecutionContext& context, Reta
   if (name.size() > kMaxUnchargedNameBytes) name_share_.SetBytes(name.size());
 }
 
-void SessionPortal::BindStatement(const std::shared_ptr<PreparedStatement>& statement) {
+void SessionPortal::BindStatement(const StatementPointer& statement) {
   EndExecution(State::kClosed);
   state_ = State::kBound;
   mark_ = portals_.mark_;
   portals_.portals_.push_back(*this);
-  statement_ = std::static_pointer_cast<SessionStatement>(statement);
-  parameter_count_ = statement->GetParameterTypes().size();
+  statement_ = boost::static_pointer_cast<SessionStatement>(statement);
+  parameter_count_ = statement_->parameter_types.size();
   if (parameters_.size() < parameter_count_) parameters_.resize(parameter_count_);
 }
 

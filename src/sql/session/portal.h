@@ -1,11 +1,14 @@
 // A bound statement, and the rows that it has yet to send.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
 #include <string_view>
 
+#include "runtime/working_set.h"
 #include "sql/session.h"
 #include "sql/session/session_statement.h"
 #include "sql/statements/plan.h"
@@ -38,9 +41,16 @@ class SessionPortal final
   std::span<Value> GetParameters() override { return std::span(parameters_).first(parameter_count_); }
   [[nodiscard]] bool IsOpen() const override { return state_ != State::kClosed; }
 
-  void BindStatement(const std::shared_ptr<PreparedStatement>& statement);
+  void BindStatement(const StatementPointer& statement);
+  // This object and its first parameters, to be prefetched.
+  [[nodiscard]] std::array<std::string_view, 2> GetWorkingSet() const {
+    constexpr size_t kMaxParameterCount = 16;
+    return {GetObjectBytes(*this),
+            {reinterpret_cast<const char*>(parameters_.data()),
+             sizeof(Value) * std::min(parameters_.size(), kMaxParameterCount)}};
+  }
   // Null once the portal is closed.
-  [[nodiscard]] const std::shared_ptr<SessionStatement>& GetStatement() const { return statement_; }
+  [[nodiscard]] const SessionStatementPointer& GetStatement() const { return statement_; }
   // Counts what a named portal holds now as retained memory. Throws 53200.
   void ChargeMemory() {
     if (is_named_) memory_share_.SetBytes(GetRetainedBytes(), statement_->IsTransactionExit());
@@ -76,7 +86,7 @@ class SessionPortal final
   State state_ = State::kClosed;
   // The set's mark at Bind.
   uint64_t mark_ = 0;
-  std::shared_ptr<SessionStatement> statement_;
+  SessionStatementPointer statement_;
   // Shrinks only if it is large, so that its strings keep their capacity.
   Row parameters_;
   size_t parameter_count_ = 0;

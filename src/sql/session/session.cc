@@ -5,6 +5,8 @@
 #include <charconv>
 
 #include "absl/cleanup/cleanup.h"
+#include "runtime/processor.h"
+#include "runtime/working_set.h"
 #include "sql/access/speculation.h"
 #include "sql/catalog/object_resolver.h"
 #include "sql/privileges/audit_log.h"
@@ -23,6 +25,8 @@ namespace hexad::sql {
 namespace {
 
 constexpr size_t kMaxDisplayedQueryBytes = 1024;
+// About the size of the class that implements engine::Transaction.
+constexpr size_t kTransactionObjectBytes = 2048;
 
 struct SharedState {
   Environment& environment;
@@ -96,12 +100,12 @@ class SqlSession final : public Session {
     return statements;
   }
 
-  std::shared_ptr<PreparedStatement> Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> syntax,
-                                             std::span<const TypeId> parameter_types) override {
+  StatementPointer Prepare(std::string_view name, std::shared_ptr<const ParsedStatement> syntax,
+                           std::span<const TypeId> parameter_types) override {
     if (!name.empty()) CheckNewStatementName(name);
-    auto statement = std::make_shared<SessionStatement>(retained_memory_, unnamed_statement_memory_);
+    const SessionStatementPointer statement(new SessionStatement(retained_memory_, unnamed_statement_memory_));
     statement->syntax = std::move(syntax);
-    statement->is_named = !name.empty();
+    statement->name = name;
     // Planning may wait for a table lock, so the tree is charged first.
     const size_t syntax_bytes = statement->syntax == nullptr ? 0 : statement->syntax->GetMemoryBytes();
     if (name.empty()) {
@@ -122,24 +126,21 @@ class SqlSession final : public Session {
     }
     if (name.empty()) {
       statement->ChargeIfUnnamed();
-      trimmer_.RecordUnnamedStatement(statement);
+      trimmer_.RecordUnnamedStatement(*statement);
     } else {
       statement->memory_share.SetBytes(name.size() + statement->GetMemoryBytes(), statement->IsTransactionExit());
       if (statement->plan != nullptr) statement->charged_plan_bytes = statement->plan->memory_bytes;
-      named_statements_.emplace(std::string(name), statement);
+      named_statements_.AddStatement(statement);
     }
     return statement;
   }
 
-  const std::shared_ptr<PreparedStatement>& FindStatement(std::string_view name) override {
-    const auto entry = named_statements_.find(absl::string_view(name.data(), name.size()));
-    if (entry == named_statements_.end()) {
-      throw Error(sql_state::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
-    }
-    return entry->second;
+  StatementPointer FindStatement(std::string_view name) override {
+    if (SessionStatement* const statement = named_statements_.FindStatement(name)) return statement;
+    throw Error(sql_state::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
   }
 
-  void CloseStatement(std::string_view name) override { named_statements_.erase(std::string(name)); }
+  void CloseStatement(std::string_view name) override { named_statements_.RemoveStatement(name); }
 
   const PreparedStatement* FindCursorStatement(std::string_view name) override {
     const Cursor* const cursor = cursors_.FindCursor(name);
@@ -154,7 +155,7 @@ class SqlSession final : public Session {
     return std::make_unique<SessionPortal>(portals_, context_, retained_memory_, name);
   }
 
-  void Bind(Portal& portal, const std::shared_ptr<PreparedStatement>& statement) override {
+  void Bind(Portal& portal, const StatementPointer& statement) override {
     auto& session_statement = static_cast<SessionStatement&>(*statement);
     block_.CheckAccepts(session_statement.plan.get());
     if (session_statement.syntax == nullptr && !session_statement.discarded_text.empty()) [[unlikely]] {
@@ -167,6 +168,7 @@ class SqlSession final : public Session {
       preparer_.BeginCatalogRead();
     }
     static_cast<SessionPortal&>(portal).BindStatement(statement);
+    last_portal_bytes_ = static_cast<SessionPortal&>(portal).GetWorkingSet();
     // A session that is at its limit can still end its transaction.
     if (session_statement.plan != nullptr &&
         session_statement.plan->statement_class != StatementClass::kTransactionExit) {
@@ -196,11 +198,23 @@ class SqlSession final : public Session {
     return ExecutePortal(static_cast<SessionPortal&>(portal), row_limit, /*is_deferred=*/false);
   }
 
+  [[nodiscard]] std::array<std::string_view, 2> GetWorkingSet() const override {
+    return {GetObjectBytes(*this), {reinterpret_cast<const char*>(transaction_.get()), kTransactionObjectBytes}};
+  }
+
+  void PrefetchState() const override {
+    named_statements_.PrefetchRecentStatements();
+    for (const std::string_view bytes : last_portal_bytes_) PrefetchBytes<PrefetchLineToWrite>(bytes);
+    const SettingValues& settings = settings_.GetValues();
+    PrefetchBytes({reinterpret_cast<const char*>(&settings.time_zone), reinterpret_cast<const char*>(&settings + 1)});
+    registry_entry_.PrefetchQuery();
+  }
+
   bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
     const auto& session_statement = static_cast<const SessionStatement&>(statement);
     if (session_statement.plan == nullptr || session_statement.plan->table == nullptr) return true;
     const Plan* const plan = planner_.FindIdlePlan(session_statement);
-    return plan != nullptr && AnnounceKeys(*plan, parameters, block_.HasEngineTransaction(), context_, prefetch_key_);
+    return plan != nullptr && AnnounceKeys(*plan, parameters, block_.HasEngineTransaction(), context_);
   }
 
   void RequestReads(const PreparedStatement& statement, std::span<const Value> parameters) override {
@@ -277,11 +291,11 @@ class SqlSession final : public Session {
     if (block_.GetStatus() == TransactionStatus::kIdle) trimmer_.TrimUnnamedStatement();
   }
 
-  void CheckNewStatementName(std::string_view name) const {
-    if (named_statements_.contains(std::string(name))) {
+  void CheckNewStatementName(std::string_view name) {
+    if (named_statements_.FindStatement(name) != nullptr) {
       throw Error(sql_state::kDuplicatePreparedStatement, R"(prepared statement "{}" already exists)", name);
     }
-    if (named_statements_.size() >= context_.database_options.max_prepared_statements) {
+    if (named_statements_.GetCount() >= context_.database_options.max_prepared_statements) {
       throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} prepared statements",
                   context_.database_options.max_prepared_statements);
     }
@@ -295,7 +309,7 @@ class SqlSession final : public Session {
   ExecutionResult ExecutePortal(SessionPortal& portal, uint64_t row_limit, bool is_deferred) {
     if (!portal.IsOpen()) throw Error(sql_state::kInvalidCursorName, "portal does not exist");
     // COMMIT, for example, closes its own portal.
-    const std::shared_ptr<SessionStatement> owned_statement = portal.GetStatement();
+    const SessionStatementPointer owned_statement = portal.GetStatement();
     SessionStatement& statement = *owned_statement;
     if (statement.plan == nullptr) return {};
     block_.CheckAccepts(statement.plan.get());
@@ -305,7 +319,7 @@ class SqlSession final : public Session {
     preparer_.ResetStatementLimits();
     const absl::Cleanup end_execution = [&] {
       preparer_.ResetPreparationDuration();
-      trimmer_.RecordExecution(owned_statement, context_.expression_bytes);
+      trimmer_.RecordExecution(statement, context_.expression_bytes);
     };
     PublishActivity(statement.syntax.get());
     absl::Cleanup fail_on_error = [&portal] { portal.EndExecution(SessionPortal::State::kFailed); };
@@ -442,7 +456,8 @@ class SqlSession final : public Session {
                               [this](const ParsedStatement& syntax) { PublishActivity(&syntax); }};
   DeferredStatements deferred_{context_, block_, preparer_};
   Pipeline* pipeline_ = nullptr;
-  std::string prefetch_key_;
+  // Of the portal that was bound last, which may have been destroyed.
+  std::array<std::string_view, 2> last_portal_bytes_;
   // Fits "INSERT 0" and any count.
   std::array<char, 32> tag_buffer_{};
   // Last, so that no other session reaches this one while it is destroyed.

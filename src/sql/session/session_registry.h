@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/transaction.h"
+#include "runtime/spin_lock.h"
 #include "sql/session.h"
 
 namespace hexad::sql {
@@ -42,12 +43,14 @@ class SessionRegistry {
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
-    // Calls `update` on the activity under this entry's own mutex, which only readers of the registry contend for.
+    // Calls `update` on the activity under this entry's own lock, which only readers of the registry contend for.
     template <typename Function>
     void UpdateActivity(Function update) {
       const std::scoped_lock lock(mutex_);
       update(activity_);
     }
+    // Only for the session itself.
+    void PrefetchQuery() const { PrefetchLineToWrite(activity_.query.data()); }
 
    private:
     friend SessionRegistry;
@@ -55,7 +58,7 @@ class SessionRegistry {
     SessionRegistry& registry_;
     const SessionOptions& options_;
     engine::Transaction& transaction_;
-    std::mutex mutex_;
+    SpinLock mutex_;
     SessionActivity activity_;
   };
 

@@ -1,5 +1,7 @@
 #include "sql/session/session_statement.h"
 
+#include <algorithm>
+
 #include "sql/statements/planner.h"
 
 namespace hexad::sql {
@@ -29,32 +31,32 @@ size_t SessionStatement::GetMemoryBytes() const {
   return description_bytes + (syntax == nullptr ? 0 : syntax->GetMemoryBytes() + plan->memory_bytes);
 }
 
-void StatementTrimmer::CountScratch(const std::shared_ptr<SessionStatement>& statement, size_t scratch_bytes) {
-  if (!IsDataStatement(*statement->syntax)) return;
-  if (statement->counted_scratch_bytes == 0) counted_statements_.push_back(statement);
-  scratch_bytes_ += scratch_bytes - std::exchange(statement->counted_scratch_bytes, scratch_bytes);
+void StatementTrimmer::CountScratch(SessionStatement& statement, size_t scratch_bytes) {
+  if (!IsDataStatement(*statement.syntax)) return;
+  if (!statement.counted_hook.is_linked()) counted_statements_.push_back(statement);
+  scratch_bytes_ += scratch_bytes - std::exchange(statement.counted_scratch_bytes, scratch_bytes);
   if (scratch_bytes_ <= kMaxScratchBytes) return;
-  for (const std::weak_ptr<SessionStatement>& entry : counted_statements_) {
-    if (const std::shared_ptr<SessionStatement> counted_statement = entry.lock()) DiscardPlan(*counted_statement);
-  }
+  std::ranges::for_each(counted_statements_, DiscardPlan);
   counted_statements_.clear();
   scratch_bytes_ = 0;
 }
 
-void StatementTrimmer::RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement) {
-  if (statement->syntax != nullptr && statement->GetMemoryBytes() > kMaxIdleUnnamedBytes) {
-    large_unnamed_statement_ = statement;
+void StatementTrimmer::RecordUnnamedStatement(SessionStatement& statement) {
+  if (statement.syntax != nullptr && statement.GetMemoryBytes() > kMaxIdleUnnamedBytes) {
+    large_unnamed_statements_.clear();
+    large_unnamed_statements_.push_back(statement);
   }
 }
 
 void StatementTrimmer::TrimUnnamedStatement() {
-  const std::shared_ptr<SessionStatement> statement = large_unnamed_statement_.lock();
-  if (statement == nullptr || statement->syntax == nullptr) return;
-  statement->unnamed_share.SetBytes(0);
-  if (!IsDataStatement(*statement->syntax)) return;
-  DiscardPlan(*statement);
-  statement->discarded_text = statement->syntax->GetQueryText();
-  statement->syntax.reset();
+  if (large_unnamed_statements_.empty()) return;
+  SessionStatement& statement = large_unnamed_statements_.front();
+  if (statement.syntax == nullptr) return;
+  statement.unnamed_share.SetBytes(0);
+  if (!IsDataStatement(*statement.syntax)) return;
+  DiscardPlan(statement);
+  statement.discarded_text = statement.syntax->GetQueryText();
+  statement.syntax.reset();
 }
 
 }  // namespace hexad::sql

@@ -1,6 +1,7 @@
 // A prepared statement, and the release of the memory that it can rebuild.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <memory>
 #include <span>
 #include <string>
@@ -13,6 +14,8 @@
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
+
+using UnlinkingHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 struct SessionStatement final : PreparedStatement {
   SessionStatement(RetainedMemory& memory, UnnamedStatementMemory& unnamed_memory)
@@ -35,9 +38,11 @@ struct SessionStatement final : PreparedStatement {
   }
   // Throws 53200.
   void ChargeIfUnnamed() {
-    if (!is_named) unnamed_share.SetBytes(GetMemoryBytes());
+    if (name.empty()) unnamed_share.SetBytes(GetMemoryBytes());
   }
 
+  // Empty for the unnamed statement.
+  std::string name;
   // Both are null for the empty query. With a group, `plan` is only a description, and each execution leases a plan.
   std::shared_ptr<const ParsedStatement> syntax;
   std::shared_ptr<Plan> plan;
@@ -58,7 +63,6 @@ struct SessionStatement final : PreparedStatement {
   uint64_t authorized_version = 0;
   // A parameter's type is an enum or names an object.
   bool has_catalog_parameters = false;
-  bool is_named = false;
   Lsn catalog_lsn;
   std::shared_ptr<const StatementSignature> signature;
 
@@ -68,6 +72,8 @@ struct SessionStatement final : PreparedStatement {
   std::string discarded_text;
   // How much of the scratch memory of `plan` StatementTrimmer has counted.
   size_t counted_scratch_bytes = 0;
+  UnlinkingHook counted_hook;
+  UnlinkingHook large_unnamed_hook;
   // Empty for the unnamed statement. `charged_plan_bytes` of it are for the plan, even while that is discarded.
   RetainedMemory::Share memory_share;
   size_t charged_plan_bytes = 0;
@@ -75,31 +81,40 @@ struct SessionStatement final : PreparedStatement {
   UnnamedStatementMemory::Share unnamed_share;
 };
 
+using SessionStatementPointer = boost::intrusive_ptr<SessionStatement>;
+
 // A plan keeps its buffers for the next execution, and the unnamed statement outlives its transaction. This bounds
 // both for one session, by discarding what can be built again. Its session's fiber owns it.
 class StatementTrimmer {
  public:
   // Follows each execution, which has added `expression_bytes` of intermediate results. May discard any plan.
-  void RecordExecution(const std::shared_ptr<SessionStatement>& statement, size_t expression_bytes) {
+  void RecordExecution(SessionStatement& statement, size_t expression_bytes) {
     // PlanLease bounds a shared plan.
-    if (statement->group != nullptr) return;
-    statement->plan->expression_bytes += expression_bytes;
-    const size_t scratch_bytes = statement->plan->expression_bytes + statement->plan->GetBufferBytes();
-    if (scratch_bytes > statement->counted_scratch_bytes + kUncountedBytes) CountScratch(statement, scratch_bytes);
+    if (statement.group != nullptr) return;
+    statement.plan->expression_bytes += expression_bytes;
+    const size_t scratch_bytes = statement.plan->expression_bytes + statement.plan->GetBufferBytes();
+    if (scratch_bytes > statement.counted_scratch_bytes + kUncountedBytes) CountScratch(statement, scratch_bytes);
   }
-  void RecordUnnamedStatement(const std::shared_ptr<SessionStatement>& statement);
+  void RecordUnnamedStatement(SessionStatement& statement);
   // No portal is open. Releases the charge of a large unnamed statement, and leaves only the text of a data statement.
   void TrimUnnamedStatement();
 
  private:
+  // A statement leaves it when it is destroyed.
+  template <UnlinkingHook SessionStatement::* Hook>
+  using StatementList =
+      boost::intrusive::list<SessionStatement, boost::intrusive::member_hook<SessionStatement, UnlinkingHook, Hook>,
+                             boost::intrusive::constant_time_size<false>>;
+
   static constexpr size_t kUncountedBytes = 1024;
 
-  void CountScratch(const std::shared_ptr<SessionStatement>& statement, size_t scratch_bytes);
+  void CountScratch(SessionStatement& statement, size_t scratch_bytes);
 
-  // The statements that `scratch_bytes_` counts. Both still include those that have been closed.
-  std::vector<std::weak_ptr<SessionStatement>> counted_statements_;
+  // The statements that `scratch_bytes_` counts. It still includes those that have been closed.
+  StatementList<&SessionStatement::counted_hook> counted_statements_;
   size_t scratch_bytes_ = 0;
-  std::weak_ptr<SessionStatement> large_unnamed_statement_;
+  // At most one.
+  StatementList<&SessionStatement::large_unnamed_hook> large_unnamed_statements_;
 };
 
 }  // namespace hexad::sql

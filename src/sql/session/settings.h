@@ -117,7 +117,8 @@ class Settings {
 
   std::shared_ptr<const SettingValues> reported_values_;
   engine::Role reported_role_ = engine::Role::kStarting;
-  std::array<std::string, SettingValues::kCount> reported_texts_;
+  // Outside this object, since few transactions use them.
+  std::vector<std::string> reported_texts_ = std::vector<std::string>(SettingValues::kCount);
 };
 
 }  // namespace hexad::sql

@@ -15,7 +15,7 @@ engine::TreeLockMode GetTableLockMode(const Plan& plan) {
 
 // An unnamed statement without parameters has its values in its text, so it seldom recurs.
 bool IsLikelyToRecur(const SessionStatement& statement) {
-  return statement.is_named || statement.syntax->GetQueryText().find("$1") != std::string_view::npos;
+  return !statement.name.empty() || statement.syntax->GetQueryText().find("$1") != std::string_view::npos;
 }
 
 void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {

@@ -100,8 +100,8 @@ class ExecutePlan final : public Plan {
       : Plan(StatementClass::kRead, "EXECUTE", /*has_row_count=*/false),
         session_(std::move(session)),
         name_(execution.name) {
-    const PreparedStatement& statement = *session_.session.FindStatement(name_);
-    const std::span<const TypeId> types = statement.GetParameterTypes();
+    const StatementPointer statement = session_.session.FindStatement(name_);
+    const std::span<const TypeId> types = statement->GetParameterTypes();
     if (types.size() != execution.n_params) {
       throw Error(sql_state::kSyntaxError, R"(prepared statement "{}" needs {} parameters, not {})", name_,
                   types.size(), execution.n_params);
@@ -110,14 +110,14 @@ class ExecutePlan final : public Plan {
       arguments_.push_back(
           binder.CoerceArgument(binder.BindExpression(*execution.params[index]), types[index], "EXECUTE"));
     }
-    returns_rows = statement.ReturnsRows();
-    std::ranges::copy(statement.GetResultColumns(), std::back_inserter(result_columns));
+    returns_rows = statement->ReturnsRows();
+    std::ranges::copy(statement->GetResultColumns(), std::back_inserter(result_columns));
     has_row_count = returns_rows;
   }
 
   Outcome Execute() override {
     Session& session = session_.session;
-    const std::shared_ptr<PreparedStatement> statement = session.FindStatement(name_);
+    const StatementPointer statement = session.FindStatement(name_);
     CheckColumnsUnchanged(result_columns, *statement);
     const auto get_type = [](const Expression& argument) { return argument.type.id; };
     RejectFeatureIf(!std::ranges::equal(arguments_, statement->GetParameterTypes(), {}, get_type),

@@ -14,7 +14,7 @@ namespace hexad::sql {
 struct Cursor {
   [[nodiscard]] bool IsOpen() const { return held_rows != nullptr || portal->IsOpen(); }
 
-  std::shared_ptr<PreparedStatement> statement;
+  StatementPointer statement;
   // WITH HOLD, all rows are read at once, and there is no portal.
   std::unique_ptr<Portal> portal;
   std::unique_ptr<RowBuffer> held_rows;

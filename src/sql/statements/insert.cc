@@ -177,7 +177,8 @@ class InsertPlan final : public WritePlan {
       } else if (row_index == loaded_row_count) {
         loaded_row_count = LoadRowPages(row_index);
       }
-      for (const size_t column : values_.columns) new_row_[column] = EvaluateExpression(*value++, {}, context);
+      for (const size_t column : values_.columns)
+        AssignValue(EvaluateExpression(*value++, {}, context), new_row_[column]);
       for (const auto& [column, expression] : defaults_) new_row_[column] = EvaluateExpression(expression, {}, context);
       writer_.ValidateRow(new_row_);
 

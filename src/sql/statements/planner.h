@@ -5,15 +5,13 @@
 #include <string>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
+#include "sql/session/statement_map.h"
 #include "sql/session/transaction_block.h"
 #include "sql/statements/plan.h"
 
 namespace hexad::sql {
 
 struct CursorSet;
-
-using StatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
 // What the plans of a session act on.
 struct SessionState {

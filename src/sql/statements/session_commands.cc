@@ -234,7 +234,7 @@ std::unique_ptr<Plan> PlanDiscard(const SessionState& session, PgQuery__DiscardM
     session.block.CheckOutsideBlock("DISCARD ALL");
     session.context.settings.SetRole("", /*is_local=*/false);
     session.context.settings.ResetAll();
-    session.named_statements.clear();
+    session.named_statements.Clear();
     session.cursors.cursors.clear();
     session.context.transaction.ReleaseAdvisoryLocks();
     discard_sequences();
@@ -249,9 +249,9 @@ std::unique_ptr<Plan> PlanUnlisten() {
 }
 
 std::unique_ptr<Plan> PlanDeallocate(const SessionState& session, std::string_view name) {
-  if (name.empty()) return MakeCommand("DEALLOCATE ALL", [session] { session.named_statements.clear(); });
+  if (name.empty()) return MakeCommand("DEALLOCATE ALL", [session] { session.named_statements.Clear(); });
   return MakeCommand("DEALLOCATE", [session, name] {
-    if (session.named_statements.erase(std::string(name)) == 0) {
+    if (!session.named_statements.RemoveStatement(name)) {
       throw Error(sql_state::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
     }
   });

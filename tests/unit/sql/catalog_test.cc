@@ -52,7 +52,7 @@ TEST(CatalogTest, SessionsFollowChangesToMoreTablesThanTheyCache) {
     constexpr int kTableCount = 1100;
     TestClient owner(server);
     TestClient reader(server);
-    std::vector<std::shared_ptr<PreparedStatement>> statements;
+    std::vector<StatementPointer> statements;
     for (int index = 0; index < kTableCount; ++index) {
       EXPECT_EQ(reader.Query(fmt::format("SELECT * FROM t{}", index)), "42P01");
       owner.Query(fmt::format("CREATE TABLE t{0} (id int PRIMARY KEY); INSERT INTO t{0} VALUES (-1)", index));

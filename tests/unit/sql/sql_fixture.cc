@@ -61,14 +61,14 @@ void TestClient::StartQuery(std::string text, std::string& response) {
   Sleep(100ms);
 }
 
-std::shared_ptr<PreparedStatement> TestClient::Prepare(std::string_view text) {
+StatementPointer TestClient::Prepare(std::string_view text) {
   auto statement = session_->Prepare("", session_->Parse(text).at(0), {});
   session_->CommitImplicitTransaction();
   return statement;
 }
 
-std::unique_ptr<Portal> TestClient::Bind(const std::shared_ptr<PreparedStatement>& statement,
-                                         std::vector<Value> parameters, bool is_named) {
+std::unique_ptr<Portal> TestClient::Bind(const StatementPointer& statement, std::vector<Value> parameters,
+                                         bool is_named) {
   std::unique_ptr<Portal> portal = session_->CreatePortal(is_named ? "portal" : "");
   session_->Bind(*portal, statement);
   std::ranges::move(parameters, portal->GetParameters().begin());

@@ -49,8 +49,8 @@ class TestClient final : public Client {
   // Starts Query in another fiber, and returns once that has finished or waits. `response` is set when it finishes.
   void StartQuery(std::string text, std::string& response);
 
-  std::shared_ptr<PreparedStatement> Prepare(std::string_view text);
-  std::unique_ptr<Portal> Bind(const std::shared_ptr<PreparedStatement>& statement, std::vector<Value> parameters = {},
+  StatementPointer Prepare(std::string_view text);
+  std::unique_ptr<Portal> Bind(const StatementPointer& statement, std::vector<Value> parameters = {},
                                bool is_named = false);
   // Appends "..." if the portal is suspended. Does not commit.
   std::string Execute(Portal& portal, uint64_t row_limit = 0);
@@ -79,7 +79,7 @@ class TestClient final : public Client {
   std::string ExecuteOrThrow(Portal& portal, uint64_t row_limit);
 
   std::unique_ptr<Session> session_;
-  std::map<const Portal*, std::shared_ptr<PreparedStatement>> portal_statements_;
+  std::map<const Portal*, StatementPointer> portal_statements_;
   std::span<const ResultColumn> columns_;
   std::vector<std::string> rows_;
   std::string sent_copy_input_;
