@@ -18,7 +18,7 @@ SCHEMA = f"""
     DROP TABLE IF EXISTS promise_children, promise_parents;
     DROP SEQUENCE IF EXISTS promise_ids;
     CREATE SEQUENCE promise_ids;
-    CREATE TABLE promise_parents (id bigint PRIMARY KEY DEFAULT nextval('promise_ids'));
+    CREATE TABLE promise_parents (id bigint PRIMARY KEY DEFAULT nextval('promise_ids'), label int);
     CREATE TABLE promise_children (id bigint PRIMARY KEY DEFAULT nextval('promise_ids'), label int NOT NULL,
                                    parent_id bigint REFERENCES promise_parents ON DELETE CASCADE,
                                    owner_id bigint REFERENCES promise_parents DEFERRABLE INITIALLY DEFERRED);
@@ -27,7 +27,7 @@ SCHEMA = f"""
     INSERT INTO promise_children (label) SELECT n FROM generate_series(1, {_INITIAL_CHILD_COUNT}) n"""
 
 _SELECT_BY_LABEL = "SELECT id, label FROM promise_children WHERE label >= 0 ORDER BY label"
-_WRITE_SQLSTATES = {"23503", "40P01"}  # foreign_key_violation, deadlock_detected
+_WRITE_SQLSTATES = {"23503", "40001", "40P01"}  # foreign_key_violation, serialization_failure, deadlock_detected
 # The build of a client that has timed out may still run: duplicate_table, object_not_in_prerequisite_state.
 _BUILD_SQLSTATES = {"42P07", "55000"}
 
@@ -56,10 +56,14 @@ class ConstraintWriter:
         column = generator.choice(["parent_id", "parent_id", "owner_id"])
         child_id = generator.randint(1, _INITIAL_CHILD_COUNT)
         insert_parent = "INSERT INTO promise_parents DEFAULT VALUES RETURNING id"
+        insert_child = f"INSERT INTO promise_children (label, {column}) VALUES ({label}, {parent_id})"
         statement = generator.choice([
             insert_parent,
             f"DELETE FROM promise_parents WHERE id = {parent_id}",
-            f"INSERT INTO promise_children (label, {column}) VALUES ({label}, {parent_id}) RETURNING id",
+            f"{insert_child} RETURNING id",
+            # The parent's row lock, which may be deferred, also protects the reference.
+            f"SET LOCAL hexad.defer_locks = {generator.choice(['on', 'off'])}; "
+            f"UPDATE promise_parents SET label = {label} WHERE id = {parent_id}; {insert_child}",
             f"UPDATE promise_children SET label = {label}, owner_id = {parent_id} WHERE id = {child_id}",
             f"UPDATE promise_children SET label = {label} WHERE id = {child_id}",
             # More than one reserved block.
