@@ -1,5 +1,7 @@
 #include "runtime/polling_hints.h"
 
+#include <algorithm>
+
 namespace hexad {
 namespace {
 
@@ -10,7 +12,7 @@ thread_local TimePoint work_expectation_time = TimePoint::min();
 
 void DelayPollingUntil(TimePoint end_time) { poll_delay_end = end_time; }
 
-void ExpectWork(TimePoint now) { work_expectation_time = now; }
+void ExpectWork(TimePoint time) { work_expectation_time = std::max(work_expectation_time, time); }
 
 TimePoint GetPollDelayEnd() { return poll_delay_end; }
 

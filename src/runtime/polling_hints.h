@@ -11,9 +11,9 @@ void DelayPollingUntil(TimePoint end_time);
 
 // Events that recur within this interval are worth polling for, as waking a thread can take a fifth of it.
 inline constexpr Duration kMaxPolledInterval = 1ms;
-// More work is about to arrive, and a client waits for it. From `now`, the loop polls for several times its usual
-// limit, even if its recent idle periods were long.
-void ExpectWork(TimePoint now);
+// More work will arrive at about `time`, and a client waits for it. The loop polls until several times its usual limit
+// after that, even if its recent idle periods were long. The latest time counts.
+void ExpectWork(TimePoint time);
 
 // For implementations of EventLoop.
 TimePoint GetPollDelayEnd();

@@ -106,6 +106,7 @@ class ClusterVolume final : public Volume {
   [[nodiscard]] Lsn GetDurableLsn() const override { return state_.commit_lsn.GetLsn(); }
 
   absl::Status WaitUntilDurable(Lsn lsn, TimePoint deadline) override {
+    if (const LogWriter* const log_writer = FindLogWriter()) log_writer->ExpectCommit();
     HEXAD_RETURN_IF_ERROR(WaitForPosition(lsn, deadline));
     // Each cut up to the durable LSN's epoch is in the view, or the follower has crossed it.
     if (lsn.GetEpoch() != GetDurableLsn().GetEpoch() && lsn.GetCounter() != 0 &&

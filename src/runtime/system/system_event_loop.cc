@@ -162,7 +162,7 @@ void SystemEventLoop::WaitForWork(TimePoint idle_start) {
     return;
   }
   if (const TimePoint end_time = GetWorkExpectationTime() + kExpectedWorkSpinFactor * max_spin_duration_;
-      end_time > idle_start && TrySpinUntil(end_time)) {
+      end_time > idle_start && max_spin_duration_ > 0ns && TrySpinUntil(end_time)) {
     return;
   }
   if (spin_credit_ >= kMinCreditForSpinning && TrySpinUntil(idle_start + max_spin_duration_)) {

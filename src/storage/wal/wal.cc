@@ -16,6 +16,11 @@ constexpr size_t kMaxBufferedGroups = 4;
 constexpr uint64_t kFileSizeDivisor = 4;
 // Zero-filling of the next file ends when this fraction of the current one is left, so that it is ready in time.
 constexpr uint64_t kFileReserveDivisor = 8;
+// A write to a block that was never written also writes the extent map, which is a third of a small group's latency.
+// So groups up to this size pay for filling a multiple of their size, which keeps ahead of files that grow.
+constexpr uint64_t kMaxSmallGroupBytes = uint64_t{16} << 10;
+constexpr uint64_t kFillCreditFactor = 2;
+constexpr uint64_t kGroupBytesPerCredit = uint64_t{128} << 10;
 // A file that found no space is created again after this many maintenance periods.
 constexpr int kFileRetryPeriodCount = 10;
 // While the next file cannot be created, the current one takes chunks up to this many times `max_wal_file_bytes`.
@@ -164,6 +169,7 @@ void Wal::WriteGroups() {
     file.end_offset = GetWalOffset(durable_position_);
     file.size = std::max(file.size, file.end_offset);
     last_group_bytes_ = group.GetBytes().size();
+    AddFillCredit(RoundUpToBlock(last_group_bytes_));
     spare_buffer_ = group.ReleaseBuffer();
     groups_.pop_front();
     on_durable_();
@@ -190,6 +196,7 @@ void Wal::PrepareFiles() {
   while (true) {
     if (!next_file_) {
       next_file_ = PrepareNextFile();
+      fill_credit_bytes_ = 0;
       was_next_file_refused_ = !next_file_;
     }
     if (!RemoveUnusedFile()) {
@@ -242,9 +249,21 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
   return file;
 }
 
+void Wal::AddFillCredit(uint64_t group_bytes) {
+  if (next_file_ || was_next_file_refused_ || spare_space_limit_ || group_bytes > kMaxSmallGroupBytes) return;
+  uncredited_group_bytes_ += group_bytes;
+  if (uncredited_group_bytes_ < kGroupBytesPerCredit) return;
+  fill_credit_bytes_ += kFillCreditFactor * std::exchange(uncredited_group_bytes_, 0);
+  file_work_event_.Notify();
+}
+
 bool Wal::WaitForFillBudget(uint64_t bytes) {
   const TimePoint deadline = GetTime() + Duration(1s) * bytes / options_.wal_fill_bytes_per_second;
   while (!is_file_nearly_full_) {
+    if (fill_credit_bytes_ >= bytes) {
+      fill_credit_bytes_ -= bytes;
+      return true;
+    }
     // Filling a file can take half a minute, and a reclaiming node needs the space of its released files now.
     if (spare_space_limit_ && RemoveUnusedFile()) continue;
     if (!file_work_event_.Wait(deadline)) return true;

@@ -43,8 +43,8 @@ struct UnneededWal {
 // The node's write-ahead log, with group commit. It belongs to the main loop.
 //
 // One write is in flight at a time, so only the last group can be torn. Files are recycled, or zero-filled ahead
-// of need, so that a commit changes no extent map. A WAL that grows faster than `wal_fill_bytes_per_second` uses
-// blocks that are only allocated: its groups are large, so the map costs less than writing every byte twice. A write
+// of need, so that a commit changes no extent map. A WAL whose large groups outgrow `wal_fill_bytes_per_second` uses
+// blocks that are only allocated: the map then costs less than writing every byte twice. A write
 // that finds the disk full is repeated until it succeeds. Any other failed write or sync ends the process.
 class Wal {
  public:
@@ -145,6 +145,7 @@ class Wal {
   // Returns nothing if the disk is full.
   std::optional<WalFile> PrepareNextFile();
   bool WaitForFillBudget(uint64_t bytes);
+  void AddFillCredit(uint64_t group_bytes);
 
   Environment& environment_;
   const StorageOptions& options_;
@@ -166,6 +167,9 @@ class Wal {
   std::optional<uint64_t> spare_space_limit_;
   uint64_t file_size_limit_ = UINT64_MAX;
   Event file_work_event_;
+  // Zeros that may be written beyond `wal_fill_bytes_per_second`.
+  uint64_t fill_credit_bytes_ = 0;
+  uint64_t uncredited_group_bytes_ = 0;
 
   // The groups that are not yet durable. The first may be in flight; only the last takes entries.
   std::deque<WalGroupBuilder> groups_;

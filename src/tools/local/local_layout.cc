@@ -21,9 +21,9 @@ constexpr size_t kMinNodeCountWithoutDistributors = 100;
 
 std::string FormatMebibytes(uint64_t byte_count) { return fmt::format("{}MiB", byte_count / kMebibyte); }
 
-// A proxy shares the cores with its clients and with the writer.
+// A proxy shares the cores with its clients and with the writer. Each of its threads serves two session threads.
 toml::table CreateProxyDefaults(const MachineResources& machine) {
-  return toml::table{{"thread_count", std::clamp<int64_t>(static_cast<int64_t>(machine.core_count) / 8, 1, 8)},
+  return toml::table{{"thread_count", std::clamp<int64_t>(static_cast<int64_t>(machine.core_count) * 3 / 16, 1, 12)},
                      {"max_spin_duration", "0us"}};
 }
 
@@ -42,16 +42,17 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
   toml::table storage{
       {"redo_memory", FormatMebibytes(std::clamp(machine.memory_bytes / 4 / node_count, 8 * kMebibyte, 2 * kGibibyte))},
   };
+  toml::table proxy = CreateProxyDefaults(machine);
   // Polling pays only while a process has a core to itself.
   if (machine.core_count < node_count + server_count) {
     server.insert("max_spin_duration", "0us");
     storage.insert("max_spin_duration", "0us");
+  } else {
+    proxy.erase("max_spin_duration");
   }
   if (node_count >= kMinNodeCountWithoutDistributors) server.insert("use_distributors", false);
-  return toml::table{{"server", server},
-                     {"storage", storage},
-                     {"proxy", CreateProxyDefaults(machine)},
-                     {"etcd", toml::table{{"thread_count", 1}}}};
+  return toml::table{
+      {"server", server}, {"storage", storage}, {"proxy", proxy}, {"etcd", toml::table{{"thread_count", 1}}}};
 }
 
 // The host reaches a namespace only at its site's address, so every port is opened there.

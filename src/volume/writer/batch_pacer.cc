@@ -1,6 +1,7 @@
 #include "volume/writer/batch_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/fiber.h"
 #include "runtime/spin_lock.h"
@@ -12,6 +13,15 @@ namespace {
 // little, and where the latency comes from a queue of packets they would lengthen it.
 constexpr int kMinBatchCountForPacing = 3;
 constexpr Duration kMaxSustainedLatency = 30ms;
+
+// The limits of a latency-bound load, over each period. Above this latency, wake-ups are a small part of a commit.
+constexpr Duration kLoadPeriod = 50ms;
+constexpr Duration kMaxBoundLatency = 4ms;
+constexpr double kMinBoundBatchesPerSecond = 400;
+// About two cores of the writer.
+constexpr double kMaxBoundRecordsPerSecond = 250'000;
+constexpr double kMaxBoundBytesPerSecond = 64 << 20;
+constexpr int kBoundBatchCountFactor = 2;
 
 }  // namespace
 
@@ -26,7 +36,8 @@ Duration BatchPacer::WaitForWindow(size_t message_count) {
         rounds_.size() < kMinBatchCountForPacing
             ? options_.max_batch_interval
             : std::max(options_.max_batch_interval, sustained_latency_ / kMinBatchCountForPacing);
-    return std::max(min_interval, std::min(smoothed_latency_ / options_.batches_per_round_trip, max_interval));
+    const int batch_count = options_.batches_per_round_trip * (IsLatencyBound() ? kBoundBatchCountFactor : 1);
+    return std::max(min_interval, std::min(smoothed_latency_ / batch_count, max_interval));
   }
   // The latency includes the wait for the seal, so half of it keeps about one batch in flight
   // (journal/decisions/scale.md).
@@ -49,10 +60,23 @@ uint64_t BatchPacer::CompleteBatch(const Batch& batch) {
   smoothed_latency_ += (latency - smoothed_latency_) / 8;
   const Duration sample = std::min(latency, kMaxSustainedLatency);
   sustained_latency_ = std::min(sample, sustained_latency_ + (sample - sustained_latency_) / 32);
+  ClassifyLoad(batch, now);
   window_opened_.NotifyAll();
   const uint64_t round = rounds_.front();
   rounds_.pop_front();
   return round;
+}
+
+void BatchPacer::ClassifyLoad(const Batch& batch, TimePoint now) {
+  ++load_period_.batch_count;
+  if (now < load_period_.start_time + kLoadPeriod) return;
+  const LoadPeriod period = std::exchange(load_period_, {now, batch.end, complete_bytes_});
+  const auto get_rate = [&](uint64_t count) { return static_cast<double>(count) / ((now - period.start_time) / 1.0s); };
+  const bool is_latency_bound =
+      sustained_latency_ < kMaxBoundLatency && get_rate(period.batch_count) >= kMinBoundBatchesPerSecond &&
+      get_rate(batch.end.GetCounter() - period.start_lsn.GetCounter()) < kMaxBoundRecordsPerSecond &&
+      get_rate(complete_bytes_ - period.start_bytes) < kMaxBoundBytesPerSecond;
+  is_latency_bound_.store(is_latency_bound, std::memory_order_relaxed);
 }
 
 void BatchPacer::FillStatus(pb::ServerStatus& status) {

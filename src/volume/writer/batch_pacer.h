@@ -26,11 +26,26 @@ class BatchPacer {
   // Batches complete in order. Returns the round.
   uint64_t CompleteBatch(const Batch& batch);
 
+  // Commits are frequent and short, and the load leaves cores and disks idle. Latency is then all that clients gain
+  // from, so batches are closer together, and the loops on a commit's path should poll. See
+  // journal/decisions/ordinary_applications.md.
+  [[nodiscard]] bool IsLatencyBound() const { return is_latency_bound_.load(std::memory_order_relaxed); }
   // The sum of Batch::record_bytes over the complete batches.
   [[nodiscard]] uint64_t GetCompleteBytes() const { return complete_bytes_; }
   void FillStatus(pb::ServerStatus& status);
 
  private:
+  // The batches since `start_time`.
+  struct LoadPeriod {
+    TimePoint start_time;
+    Lsn start_lsn;
+    uint64_t start_bytes = 0;
+    size_t batch_count = 0;
+  };
+
+  // Needs `mutex_`.
+  void ClassifyLoad(const Batch& batch, TimePoint now);
+
   const VolumeOptions& options_;
   std::mutex mutex_;
   // Of each incomplete batch.
@@ -43,6 +58,8 @@ class BatchPacer {
   // Rises slowly and falls at once, so that one stall does not delay the batches after it.
   Duration sustained_latency_{};
   LatencyWindow commit_latencies_;
+  LoadPeriod load_period_;
+  std::atomic<bool> is_latency_bound_ = false;
 };
 
 }  // namespace hexad::volume

@@ -5,6 +5,7 @@
 #include "protocol/cuts.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
+#include "runtime/polling_hints.h"
 #include "runtime/probe.h"
 
 namespace hexad::volume {
@@ -108,7 +109,20 @@ void LogWriter::RunSealer() {
     if (IsBugInjected("replica_above_vdl")) callbacks_.handle_commit();
     if (distributor_ && IsBugInjected("distribute_before_mark_quorum")) distributor_->AddLogBatch(batch);
     last_message_count = replicators_.back()->SendBatch(batch);
+    if (pacer_.IsLatencyBound()) StartPollingOnCommitLoops();
   }
+}
+
+void LogWriter::StartPollingOnCommitLoops() {
+  RecordProbe("volume.latency_bound_batch");
+  using Loops = std::span<EventLoop* const>;
+  for (EventLoop* loop : log_ != nullptr ? Loops(state_.log_loops) : Loops(state_.topology.GetNetworkLoops())) {
+    loop->Post([this] { ExpectCommit(); });
+  }
+}
+
+void LogWriter::ExpectCommit() const {
+  if (pacer_.IsLatencyBound()) ExpectWork(GetTime() + kMaxPolledInterval);
 }
 
 Lsn LogWriter::GetDurableLsn() const {

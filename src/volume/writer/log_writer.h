@@ -62,10 +62,13 @@ class LogWriter {
   // The highest AppendReply.held_percent of any reachable data node, or 100 with Availability::needs_held_space.
   [[nodiscard]] uint32_t GetHeldPercent() const { return admission_.NeedsHeldSpace() ? 100 : data_.GetHeldPercent(); }
   [[nodiscard]] bool IsPinRequested() const { return data_.IsPinRequested(); }
+  // The current loop is about to wait for a commit. It polls meanwhile if the load is latency-bound.
+  void ExpectCommit() const;
   void FillStatus(pb::ServerStatus& status);
 
  private:
   [[noreturn]] void RunSealer();
+  void StartPollingOnCommitLoops();
   AppendFrame GetFrameHeader(TimePoint restart_time);
   // Those of the replicator whose quorums commit.
   ChunkReplicator::Callbacks GetCommitCallbacks();

@@ -7,6 +7,7 @@ hexad_add_test(volume_test
     replica/redo_backlog_test.cc
     tail_index_test.cc
     writer/availability_test.cc
+    writer/batch_pacer_test.cc
     writer/durability_tracker_test.cc
     writer/read_point_test.cc
   LIBRARIES hexad_simulation hexad_volume)

@@ -49,10 +49,10 @@ class WalTest : public testing::Test {
     return position;
   }
 
-  std::vector<WalPosition> CommitEntries(size_t count) {
+  std::vector<WalPosition> CommitEntries(size_t count, size_t size = 5000) {
     std::vector<WalPosition> positions;
     const auto commit_entries = [&](Wal& wal) {
-      while (positions.size() < count) positions.push_back(CommitEntry(wal));
+      while (positions.size() < count) positions.push_back(CommitEntry(wal, size));
     };
     EXPECT_TRUE(RunProcess(commit_entries).ok());
     machine_.CutPower();
@@ -88,9 +88,20 @@ TEST_F(WalTest, ZeroFillsTheNextFileWhileIdle) {
 
 TEST_F(WalTest, RollsToFilesThatAreNotZeroFilledWhenItOutgrowsTheFillRate) {
   options_.wal_fill_bytes_per_second = 1;
-  EXPECT_GT(GetWalFile(CommitEntries(40).back()), kFirstWalFile + 1);
+  constexpr size_t kGroupBytes = 5 * kDiskBlockBytes;
+  EXPECT_GT(GetWalFile(CommitEntries(40, kGroupBytes - 100).back()), kFirstWalFile + 1);
   EXPECT_GT(simulator_.GetProbeCount("storage.wal_fill_abandoned"), 0);
-  EXPECT_LE(machine_.GetDisk().GetUsedBytes(), 40 * 2 * kDiskBlockBytes + options_.min_wal_file_bytes);
+  EXPECT_LE(machine_.GetDisk().GetUsedBytes(), 40 * kGroupBytes + options_.min_wal_file_bytes);
+  EXPECT_EQ(RunProcess().value(), committed_);
+}
+
+TEST_F(WalTest, SmallGroupsZeroFillTheNextFileBeyondTheFillRate) {
+  options_.wal_fill_bytes_per_second = 1;
+  options_.min_wal_file_bytes = options_.max_wal_file_bytes = size_t{2} << 20;
+  options_.background_write_bytes = StorageOptions().background_write_bytes;
+  EXPECT_GT(GetWalFile(CommitEntries(2500, /*size=*/100).back()), kFirstWalFile + 3);
+  // The first file has the fixture's size, and is full before any credit is due.
+  EXPECT_EQ(simulator_.GetProbeCount("storage.wal_fill_abandoned"), 1);
   EXPECT_EQ(RunProcess().value(), committed_);
 }
 
