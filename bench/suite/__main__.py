@@ -23,7 +23,7 @@ from .backup_scenarios import measure_backup, measure_restore
 from .context import BenchmarkError, Context
 from .outage_scenarios import measure_outages
 from .results import Result, format_table, plot_latency, write_json
-from .schema_scenarios import measure_identity_keys, measure_online_index, measure_outbox
+from .schema_scenarios import measure_foreign_key, measure_identity_keys, measure_online_index, measure_outbox
 from .segment_scenarios import measure_full_segment_repair, measure_segment_repair
 
 SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
@@ -47,6 +47,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "tables": table_scenarios.measure_table_workloads,
     "cold": table_scenarios.measure_cold_reads,
     "identity": measure_identity_keys,
+    "foreign-key": measure_foreign_key,
     "outbox": measure_outbox,
     "index": measure_online_index,
     "settlement": throughput_scenarios.measure_settlement,

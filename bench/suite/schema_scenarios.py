@@ -1,4 +1,4 @@
-"""Identity keys, an outbox, and an index build under load."""
+"""Identity keys, a foreign key, an outbox, and an index build under load."""
 
 import threading
 import time
@@ -59,6 +59,16 @@ def measure_identity_keys(context: Context) -> Iterator[Result]:
             rates[name] = rate * LEG_COUNT
     note = f"{format_number(rates['identity'])} rows/s, {rates['identity'] / rates['client']:.0%} of client keys"
     yield Result("identity keys", {"rows_per_s": rates}, note)
+
+
+def measure_foreign_key(context: Context) -> Iterator[Result]:
+    """The Zipf ledger without and with a foreign key from each entry to its account (target: 80%)."""
+    results = []
+    for label, has_foreign_key in (("no foreign key", False), ("foreign key", True)):
+        with context.start_cluster() as cluster:
+            results.append(run_generator(context, cluster, label, foreign_key=has_foreign_key))
+    results[1].note = f"{results[1].rate / results[0].rate:.0%} of the rate"
+    yield from results
 
 
 def drain_outbox(context: Context, database: Cluster | Peer) -> float:

@@ -24,7 +24,7 @@ rollback can simply discard them.
 An entry that refers to its account would have ended the deferral. Postponing its check to the locks would be wrong: a later deferred `INSERT` could
 supply the missing key. So the check runs at once, and takes the key's shared lock before the earlier statements' row locks. The wait for those is
 no part of a deadlock, and ends with the undo. But a wait for a second key, while the first is held, can close a cycle that statement order would not.
-So this needs the setting, also in a pipeline.
+So such waits are [speculative too](foreign_keys.md#in-a-pipelined-ledger).
 
 ## Results
 

@@ -17,7 +17,17 @@ A key's lock takes about 600 bytes, so after 1,000 a transaction locks the whole
 A referencing table names the other by OID, and the referenced index only has a flag. So a rename changes one entry. The price is that checks
 use the whole catalog, which is decoded once after each schema change.
 
-**Open.** A statement that checks a foreign key defers its row locks only [with `hexad.defer_locks`](deferred_locks.md), and its check is not prefetched. Both matter for a pipelined
-ledger whose entries refer to accounts.
+## In a pipelined ledger
+
+A statement that checked a foreign key ended a pipeline's [deferred locking](deferred_locks.md), so hot rows stayed locked for the rest of the transaction.
+Each check also took three locks and a descent. Two changes remove both costs:
+
+- A reference to a row that the transaction has written needs no lock of its own. A remover must take that row's lock first, and then sees the commit.
+  If the write is deferred and the row vanishes meanwhile, all statements run again anyway. That covers about nine in ten of the ledger's entries.
+- Once a deferred statement holds a key's lock, every further wait is speculative: it is no part of a deadlock, and ends after `deadlock_timeout`
+  with the undo. So a pipeline can defer the other entries too, and the plans' special case is gone.
+
+The checks are now 4% of the session threads' profile. On four cores of a busy machine, one run each, the ledger did 249,000 row changes/s with the key and 246,000
+without. The two changes were not measured separately.
 
 Checks run [in PostgreSQL's order](../bugs/foreign_key_error_names_other_constraint.md).

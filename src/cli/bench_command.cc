@@ -83,6 +83,8 @@ void AddWorkloadOptions(CLI::App& command, BenchOptions& options) {
   command.add_flag("--hot-account", options.hot_account, "Every transfer has 4 to 20 rows and first updates account 0");
   command.add_flag("--idempotency-index", options.idempotency_index,
                    "Create a unique index on each entry's random key. With --skip-load, require it");
+  command.add_flag("--foreign-key", options.foreign_key, "Create a foreign key from each entry to its account")
+      ->excludes(skip_load);
   command.add_option("--initial-entries", options.initial_entry_count, "Entries to load before the run")
       ->check(CLI::Range(int64_t{0}, int64_t{1} << 40))
       ->excludes(skip_load);

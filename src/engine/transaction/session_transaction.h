@@ -164,6 +164,9 @@ class SessionTransaction final : public Transaction {
   WriteSet::Row& AddRowToLock(TreeId tree, std::string_view key);
   // The transaction has created `tree` or locked it exclusively, and so takes no row locks in it.
   [[nodiscard]] bool IsTreeOwned(TreeId tree) const;
+  // A wait with these limits is no part of a deadlock. It fails with 55P03 instead, after `deadlock_timeout`.
+  [[nodiscard]] LockWaitLimits GetSpeculativeWaitLimits() const;
+  [[nodiscard]] LockWaitLimits GetWaitLimits() const;
   [[nodiscard]] bool NeedsRowLock(const WriteSet::Row& row) const;
   // Does nothing while locks are deferred.
   void LockRow(WriteSet::Row& row);

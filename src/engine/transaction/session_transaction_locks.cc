@@ -148,13 +148,26 @@ void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> ru
 
   deferred_.StopDeferring();
   // Later statements' tree locks are already held, so a cycle through this wait may be no deadlock in statement order.
-  const LockWaitLimits limits{context_.deadline, engine_.options.deadlock_timeout, /*is_speculative=*/true};
+  const LockWaitLimits limits = GetSpeculativeWaitLimits();
   for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
     WriteSet::Row& row = deferred_.GetRow(lock);
     AcquireRowLock(row, limits);
     RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
   }
   RefreshDeferredReads(run_statement);
+}
+
+LockWaitLimits SessionTransaction::GetSpeculativeWaitLimits() const {
+  return {context_.deadline, engine_.options.deadlock_timeout, /*is_speculative=*/true};
+}
+
+// An advisory lock of a deferred statement precedes the row locks of earlier statements, so a cycle through a later
+// wait may be no deadlock in statement order.
+LockWaitLimits SessionTransaction::GetWaitLimits() const {
+  if (deferred_.IsDeferring() && advisory_locks_.GetTransactionLockCount() > deferral_start_.advisory_lock_count) {
+    return GetSpeculativeWaitLimits();
+  }
+  return {context_.deadline, lock_timeout_};
 }
 
 void SessionTransaction::RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement) {
@@ -181,7 +194,7 @@ void SessionTransaction::UndoDeferredStatements() {
 void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
   const TreeLock lock{tree, mode};
   if (!NeedsTreeLock(lock)) return;
-  const LockWaitLimits limits{context_.deadline, lock_timeout_};
+  const LockWaitLimits limits = GetWaitLimits();
   if (mode <= TreeLockMode::kShared) return engine_.tree_locks.AcquireShared(owner_, lock, limits);
   engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
   exclusive_trees_.push_back(lock);
@@ -199,7 +212,7 @@ void SessionTransaction::ObserveExclusiveHolders(TreeId tree) {
 }
 
 bool SessionTransaction::AcquireAdvisoryLock(const AdvisoryLock& lock, bool may_wait) {
-  const LockWaitLimits limits{context_.deadline, lock_timeout_};
+  const LockWaitLimits limits = GetWaitLimits();
   const bool is_acquired = advisory_locks_.AcquireLock(lock, may_wait ? &limits : nullptr);
   // This also needs leadership: the locks of a deposed writer exclude nobody.
   RecordObservation(is_acquired ? engine_.advisory_locks.GetReleasedLsn(lock) : Lsn());

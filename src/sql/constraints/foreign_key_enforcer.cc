@@ -183,6 +183,14 @@ bool ForeignKeyEnforcer::HasReferencedRow(const Relationship& relationship, cons
          context_.transaction.Get(relationship.referenced_index.tree, key_, stored_value_);
 }
 
+bool ForeignKeyEnforcer::HasWrittenReferencedRow(const Relationship& relationship, const Row& values) {
+  EncodeKey(relationship, values, key_);
+  const engine::TreeId tree = relationship.referenced_index.tree;
+  if (std::ranges::any_of(values, IsNull) || !context_.transaction.HasWritten(tree, key_)) return false;
+  BeginStatement();
+  return context_.transaction.Get(tree, key_, stored_value_);
+}
+
 bool ForeignKeyEnforcer::HasReferencingRow(Relationship& relationship, const Row& values) {
   const absl::Cleanup restore_parameters = [this, parameters = std::exchange(context_.parameters, values)] {
     context_.parameters = parameters;
@@ -202,6 +210,11 @@ void ForeignKeyEnforcer::CheckReferencedRow(const Relationship& relationship, co
 
 void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
   const bool is_removal = change.kind == KeyChange::Kind::kKeyRemoved;
+  if (const std::shared_ptr<Relationship> known = is_removal ? nullptr : FindRelationship(change.oid);
+      known != nullptr && HasWrittenReferencedRow(*known, known->ReorderForIndex(change.values))) {
+    RecordProbe("sql.reference_to_written_row");
+    return;
+  }
   const std::shared_ptr<Relationship> relationship = LockRelationship(change.oid, is_removal, TreeLockMode::kRead);
   if (relationship == nullptr) return;
   const Row values = is_removal ? change.values : relationship->ReorderForIndex(change.values);

@@ -62,6 +62,9 @@ class ForeignKeyEnforcer {
   // The methods below take values in the order of the referenced index. This one also starts a new snapshot.
   void LockKey(const Relationship& relationship, const Row& values, bool is_removal);
   bool HasReferencedRow(const Relationship& relationship, const Row& values);
+  // The transaction has written the referenced row, and not erased it. The row's lock then excludes its removers, who
+  // also see this transaction's commit.
+  bool HasWrittenReferencedRow(const Relationship& relationship, const Row& values);
   bool HasReferencingRow(Relationship& relationship, const Row& values);
   void ChangeReferencingRows(Relationship& relationship, ReferentialAction action, const KeyChange& change);
   void BeginStatement();

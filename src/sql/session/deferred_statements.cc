@@ -37,15 +37,10 @@ std::vector<std::vector<DeferredStatements::Entry>>& DeferredStatements::GetSpar
   return spare_entries;
 }
 
-// A key's lock would precede the earlier statements' row locks, which a client could tell from a deadlock.
-bool DeferredStatements::CanDefer(const Plan& plan) const {
-  return plan.can_defer_locks && (!plan.locks_referenced_keys || context_.settings.GetValues().defers_locks);
-}
-
 bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   if (portal.GetState() != SessionPortal::State::kBound) return false;
   const SessionStatementPointer& statement = portal.GetStatement();
-  if (statement->plan == nullptr || !CanDefer(*statement->plan)) return false;
+  if (statement->plan == nullptr || !statement->plan->can_defer_locks) return false;
   block_.EnsureStarted();
   const std::span<const Value> parameters = portal.GetParameters();
   const size_t byte_count = parameters.size_bytes() + GetAllocatedStringBytes(parameters);
@@ -75,7 +70,7 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
 
 void DeferredStatements::CheckOutcome(uint64_t row_count) const {
   const Plan& plan = *entries_[entry_count_ - 1].statement->plan;
-  if (row_count != 1 || !CanDefer(plan)) ThrowChangedOutcome(plan);
+  if (row_count != 1 || !plan.can_defer_locks) ThrowChangedOutcome(plan);
 }
 
 bool DeferredStatements::TryRunRevealed(SessionPortal& portal) {
@@ -90,7 +85,7 @@ void DeferredStatements::RunStatement(Entry& entry, bool is_deferred) {
   preparer_.BeginDataStatement(*entry.statement);
   const PlanLease lease = preparer_.LeasePlan(*entry.statement);
   Plan& plan = *lease.GetPlan();
-  if (is_deferred && !CanDefer(plan)) ThrowChangedOutcome(plan);
+  if (is_deferred && !plan.can_defer_locks) ThrowChangedOutcome(plan);
   context_.has_loaded_first_pages = false;
   context_.parameters = std::span(entry.parameters).first(entry.parameter_count);
   const absl::Cleanup clear_parameters = [this] { context_.parameters = {}; };

@@ -53,7 +53,6 @@ class DeferredStatements {
   // The vectors that this thread's sessions have used last, which are still in the processor's cache.
   static std::vector<std::vector<Entry>>& GetSpareEntries();
 
-  [[nodiscard]] bool CanDefer(const Plan& plan) const;
   bool TryAddStatement(SessionPortal& portal);
   // Throws 40001 unless it writes one row, and if `is_deferred` but the statement's new plan cannot be deferred.
   void RunStatement(Entry& entry, bool is_deferred);

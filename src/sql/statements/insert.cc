@@ -91,7 +91,6 @@ class InsertPlan final : public WritePlan {
                       writer_.CanDeferLocks() && std::ranges::all_of(values_.values, IsRepeatable) &&
                       std::ranges::all_of(defaults_, IsRepeatable, &Assignment::value);
     is_shareable = values_.source == nullptr;
-    locks_referenced_keys = !target.foreign_keys.empty();
     has_bare_rows = returns_rows && conflict.syntax == nullptr && values_.source == nullptr &&
                     std::ranges::all_of(values_.values, ReadsNoStoredRow) &&
                     std::ranges::all_of(defaults_, ReadsNoStoredRow, &Assignment::value) &&

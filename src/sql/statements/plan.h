@@ -100,8 +100,6 @@ class Plan {
   bool is_lock_wait_forbidden = false;
   // It writes at most one row, whose key depends on no stored data, and it may run twice: see Session::TryDefer.
   bool can_defer_locks = false;
-  // For such a plan: it checks a foreign key, whose locks are not deferred.
-  bool locks_referenced_keys = false;
   // Unless it is zero, the statement reads only this many keys, all of which FindKeyExpression describes.
   size_t independent_key_count = 0;
   // The plan avoids indexes that were newer than one execution's snapshot, so the next execution plans again.

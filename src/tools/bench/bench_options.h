@@ -39,6 +39,7 @@ struct BenchOptions {
   bool fixed_memo = false;
   bool hot_account = false;
   bool idempotency_index = false;
+  bool foreign_key = false;
   uint64_t live_entry_count = 0;  // Zero: nothing is deleted.
 
   // Set if several processes share the tables in one run.

@@ -101,7 +101,7 @@ void FormatEntry(const BenchOptions& options, const Ledger& ledger, int64_t inde
 absl::Status CreateTables(PGconn& connection, const BenchOptions& options) {
   // In this order an interrupted load leaves tables that CheckTableOwnership accepts.
   std::vector<std::string> queries = {
-      "DROP TABLE IF EXISTS accounts",
+      "DROP TABLE IF EXISTS accounts CASCADE",
       "DROP TABLE IF EXISTS entries",
       "CREATE TABLE entries (account_id bigint NOT NULL, transfer_id bigint NOT NULL, leg int NOT NULL, "
       "amount bigint NOT NULL, reference_high bigint NOT NULL, reference_low bigint NOT NULL, memo text NOT NULL, "
@@ -135,6 +135,11 @@ absl::Status LoadTables(const DataSource& source, PGconn& connection, const Benc
   std::string last_row;
   FormatAccount(options, last_id, last_row);
   HEXAD_RETURN_IF_ERROR(CopyRowsIn(connection, "accounts", last_row));
+  if (options.foreign_key) {
+    HEXAD_RETURN_IF_ERROR(
+        ExecuteQuery(connection, "ALTER TABLE entries ADD FOREIGN KEY (account_id) REFERENCES accounts NOT VALID")
+            .status());
+  }
   return ExecuteQuery(connection, "VACUUM ANALYZE accounts").status();
 }
 

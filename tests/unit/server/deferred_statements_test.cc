@@ -18,6 +18,7 @@ constexpr const char* kSchema =
     "CREATE INDEX ON accounts (balance);"
     "CREATE TABLE entries (id int PRIMARY KEY, reference int UNIQUE);"
     "INSERT INTO accounts VALUES (1, 10), (2, 10), (3, 10)";
+constexpr const char* kCreateCards = "CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)";
 
 std::string EncodeCall(std::string_view statement, std::initializer_list<std::string_view> parameters = {}) {
   return EncodeBind("", statement, parameters) + EncodeExecute();
@@ -229,7 +230,7 @@ TEST(DeferLocksSetting, TheStatementTimeoutIsThatOfTheStatementThatWaits) {
 // The reference's key lock precedes the account's row lock. In statement order it would not, so there is no deadlock.
 TEST(DeferLocksSetting, AForeignKeyCheckCausesNoDeadlock) {
   RunScenario([](Scenario& scenario) {
-    scenario.holder.RunQuery("CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)");
+    scenario.holder.RunQuery(kCreateCards);
     scenario.client.RunQuery("SET hexad.defer_locks = on; BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1");
     EXPECT_EQ(scenario.client.RunQuery("INSERT INTO cards VALUES (1, 2)"), "C:INSERT 0 1 Z:T");
     EXPECT_EQ(scenario.holder.RunQuery("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1"),
@@ -239,6 +240,61 @@ TEST(DeferLocksSetting, AForeignKeyCheckCausesNoDeadlock) {
     scenario.client.Send(EncodeQuery("COMMIT"));
     EXPECT_EQ(scenario.holder.ReadReply(5s), "C:DELETE 1 C:COMMIT Z:I");
     EXPECT_EQ(scenario.client.ReadReply(), "E:23503 Z:I");
+  });
+}
+
+// The pipeline holds the lock of key 2 when it waits for another lock of the holder.
+TEST(DeferredStatements, AWaitAfterAForeignKeyCheckCausesNoDeadlock) {
+  for (const auto& [holder_query, later_statement] :
+       {std::pair("DELETE FROM accounts WHERE id = 3", "INSERT INTO cards VALUES (2, 3)"),
+        std::pair("LOCK TABLE entries", "INSERT INTO entries VALUES (1, 1)")}) {
+    RunScenario([&](Scenario& scenario) {
+      scenario.holder.RunQuery(kCreateCards);
+      scenario.client.Exchange(EncodeParse("refer", "INSERT INTO cards VALUES (1, 2)") +
+                               EncodeParse("later", later_statement) + EncodeSync());
+      scenario.holder.RunQuery(fmt::format("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1; {}", holder_query));
+      scenario.client.Send(
+          EncodeTransaction(EncodeCall("add", {"1", "1"}) + EncodeCall("refer") + EncodeCall("later")));
+      Sleep(20ms);
+      scenario.holder.Send(EncodeQuery("DELETE FROM accounts WHERE id = 2; COMMIT"));
+      EXPECT_EQ(scenario.holder.ReadReply(5s), "C:DELETE 1 C:COMMIT Z:I") << holder_query;
+      EXPECT_EQ(scenario.client.ReadReply(), "2 C:BEGIN 2 C:UPDATE 1 2 E:23503 Z:E") << holder_query;
+    });
+  }
+}
+
+TEST(DeferredStatements, AReferenceToAnUpdatedRowFailsIfThatRowIsDeletedFirst) {
+  RunScenario([](Scenario& scenario) {
+    scenario.holder.RunQuery(kCreateCards);
+    scenario.client.Exchange(EncodeParse("refer", "INSERT INTO cards VALUES (1, 1)") + EncodeSync());
+    scenario.holder.RunQuery("BEGIN; DELETE FROM accounts WHERE id = 1");
+    scenario.client.Send(EncodeTransaction(EncodeCall("add", {"1", "1"}) + EncodeCall("refer")));
+    Sleep(20ms);
+    scenario.holder.RunQuery("COMMIT");
+    EXPECT_EQ(scenario.client.ReadReply(), "2 C:BEGIN 2 C:UPDATE 0 2 E:23503 Z:E");
+  });
+}
+
+TEST(DeferredStatements, ARemoverSeesAReferenceThatOnlyTheRowLockProtected) {
+  RunScenario([](Scenario& scenario) {
+    scenario.holder.RunQuery(kCreateCards);
+    scenario.client.RunQuery("BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1; INSERT INTO cards VALUES (1, 1)");
+    scenario.holder.Send(EncodeQuery("DELETE FROM accounts WHERE id = 1"));
+    Sleep(20ms);
+    scenario.storage.SetDurabilityPaused(true);
+    scenario.client.Send(EncodeQuery("COMMIT"));
+    Sleep(20ms);
+    scenario.storage.MakeDurable();
+    EXPECT_EQ(scenario.holder.ReadReply(), "E:23503 Z:I");
+    EXPECT_EQ(scenario.client.ReadReply(), "C:COMMIT Z:I");
+  });
+}
+
+TEST(DeferredStatements, AReferenceToARowThatTheTransactionHasDeletedFails) {
+  RunScenario([](Scenario& scenario) {
+    scenario.holder.RunQuery(kCreateCards);
+    EXPECT_THAT(scenario.client.RunQuery("BEGIN; DELETE FROM accounts WHERE id = 1; INSERT INTO cards VALUES (1, 1)"),
+                EndsWith("E:23503 Z:E"));
   });
 }
 
