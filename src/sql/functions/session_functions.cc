@@ -25,6 +25,8 @@ Value GetClockTime(const Arguments& arguments) {
 
 Value GetVersion(const Arguments&) { return fmt::format("PostgreSQL {}", kServerVersion); }
 Value GetSchema(const Arguments& arguments) {
+  // The search path may need a read of the catalog, and a speculation must not suspend. Its caller ignores the error.
+  if (arguments.context.is_speculating) throw Error(sql_state::kInternalError, "current_schema cannot be speculated");
   const std::vector<std::string>& schemas = arguments.context.catalog.GetSearchPath();
   return schemas.empty() ? Value() : schemas.front();
 }

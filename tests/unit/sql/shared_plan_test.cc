@@ -97,6 +97,38 @@ TEST(SharedPlanTest, SuspendedPortalsAndLockWaitsKeepTheirOwnPlans) {
   });
 }
 
+// A hint uses an idle plan without a lease, so another session could execute that plan while the hint is suspended.
+TEST(SharedPlanTest, HintDoesNotWaitForTheCatalog) {
+  const auto run_test = [](TestServer& server) {
+    constexpr int kRowCount = 2000;
+    TestClient client(server);
+    TestClient other_client(server);
+    CreateNumberedTable(other_client, 0);
+    for (int id = 1; id <= kRowCount; ++id) {
+      other_client.Query(fmt::format("INSERT INTO t VALUES ({}, 0, repeat('x', 3000))", id));
+    }
+    const auto statement = client.Prepare("UPDATE t SET k = 1 WHERE id = $1 AND current_schema() = 'public'");
+    other_client.Query("CREATE TABLE u (id int)");
+    // Evicts the catalog's leaf.
+    for (int id = 1; id <= kRowCount; ++id) other_client.Query(fmt::format("SELECT padding FROM t WHERE id = {}", id));
+
+    server.storage.SetReadsPaused(true);
+    Session& session = client.GetSession();
+    const std::vector<Value> parameters = {int64_t{1}};
+    bool is_finished = false;
+    Spawn([&] {
+      session.GetSpeculativeReader().StartLookahead([&] { session.RequestReads(*statement, parameters); });
+      is_finished = true;
+    });
+    Sleep(100ms);
+    EXPECT_TRUE(is_finished);
+    server.storage.SetReadsPaused(false);
+    Sleep(100ms);
+    EXPECT_EQ(RunStatement(client, statement, parameters), "UPDATE 1");
+  };
+  RunWithServer(run_test, {}, {.cache_bytes = size_t{1} << 20});
+}
+
 TEST(SharedPlanTest, LiteralsKeepTheTimeZoneInWhichTheyWerePrepared) {
   RunAndCountProbes([](TestServer& server) {
     TestClient first(server);
