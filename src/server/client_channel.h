@@ -45,7 +45,7 @@ class ClientChannel final : public sql::Client {
     if (!message || !IsInsideRequest(message->type) || is_termination_requested_) return ReceiveAnyMessage();
     reader_.DiscardBytes(kTypedHeaderBytes + message->payload.size());
     ++received_message_count_;
-    return *message;
+    return {message->type, message->payload};
   }
   // The same, but returns once any input is buffered, and consumes none.
   void WaitForInput();
@@ -69,7 +69,7 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
 
   // The next message, if ReceiveMessage would return it without flushing, suspending or throwing.
-  [[nodiscard]] std::optional<Message> PeekMessage() const {
+  [[nodiscard, gnu::always_inline]] std::optional<Message> PeekMessage() const {
     std::string_view input = GetBufferedInput();
     if (input.size() < kTypedHeaderBytes || IsFlushDue() || IsClosed()) return std::nullopt;
     const size_t length = sql::LoadBigEndian<uint32_t>(input.substr(1));

@@ -24,7 +24,7 @@ class FieldReader {
     if (size > rest_.size()) [[unlikely]] {
       ThrowTruncated();
     }
-    const std::string_view bytes = rest_.substr(0, size);
+    const std::string_view bytes(rest_.data(), size);
     rest_.remove_prefix(size);
     return bytes;
   }
@@ -36,7 +36,11 @@ class FieldReader {
 
   // Reads a string that ends with a zero byte.
   std::string_view ReadString() {
-    const std::string_view text = ReadBytes(rest_.starts_with('\0') ? 0 : rest_.find('\0'));
+    // The names of most statements and portals are too short to pay for a call of memchr.
+    size_t size = 0;
+    while (size < std::min<size_t>(rest_.size(), 4) && rest_[size] != '\0') ++size;
+    if (size == rest_.size() || rest_[size] != '\0') size = rest_.find('\0', size);
+    const std::string_view text = ReadBytes(size);
     rest_.remove_prefix(1);
     return text;
   }
@@ -91,7 +95,8 @@ inline constexpr size_t kTypedHeaderBytes = 1 + sizeof(uint32_t);
 [[noreturn]] void ThrowInvalidLength(size_t length, size_t max_bytes);
 
 // Removes the first message from `bytes`, if it is complete. Throws if its length is invalid or above `max_bytes`.
-inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing framing, size_t max_bytes) {
+[[gnu::always_inline]] inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing framing,
+                                                                    size_t max_bytes) {
   const size_t type_bytes = framing == Framing::kTyped ? 1 : 0;
   if (bytes.size() < type_bytes + sizeof(uint32_t)) return std::nullopt;
   const size_t length = sql::LoadBigEndian<uint32_t>(bytes.substr(type_bytes));

@@ -11,26 +11,20 @@ sql::TypeId ResolveParameterType(uint32_t oid) {
   throw engine::Error(sql_state::kFeatureNotSupported, "parameters of the type with OID {} are not supported", oid);
 }
 
-FormatList::FormatList(FieldReader& fields) {
-  const size_t count = fields.ReadInteger<uint16_t>();
-  codes_ = fields.ReadBytes(count * sizeof(sql::Format));
-  for (size_t index = 0; index < count; ++index) {
-    if (const sql::Format format = GetFormat(index); format != sql::Format::kText && format != sql::Format::kBinary) {
-      throw engine::Error(sql_state::kInvalidParameterValue, "unsupported format code: {}", static_cast<int>(format));
-    }
-  }
+void FormatList::ThrowUnsupportedFormat(sql::Format format) {
+  throw engine::Error(sql_state::kInvalidParameterValue, "unsupported format code: {}", static_cast<int>(format));
 }
 
-void FormatList::CheckCount(size_t item_count, std::string_view item_name) const {
-  if (GetCount() > 1 && GetCount() != item_count) [[unlikely]] {
-    throw engine::Error(sql_state::kProtocolViolation, "bind message has {} formats for {} {}", GetCount(), item_count,
-                        item_name);
-  }
+void FormatList::ThrowCountMismatch(size_t format_count, size_t item_count, std::string_view item_name) {
+  throw engine::Error(sql_state::kProtocolViolation, "bind message has {} formats for {} {}", format_count, item_count,
+                      item_name);
 }
 
-void ReadParameters(FieldReader& fields, std::string_view statement_name, std::span<const sql::TypeId> types,
+void ReadParameters(FieldReader& message_fields, std::string_view statement_name, std::span<const sql::TypeId> types,
                     const sql::ValueContext& context, std::span<sql::Value> values) {
   constexpr uint32_t kNullLength = UINT32_MAX;
+  // A copy, which can stay in registers.
+  FieldReader fields = message_fields;
   const FormatList formats(fields);
   const size_t parameter_count = fields.ReadInteger<uint16_t>();
   formats.CheckCount(parameter_count, "parameters");
@@ -50,6 +44,7 @@ void ReadParameters(FieldReader& fields, std::string_view statement_name, std::s
       sql::DecodeValue(types[index], format, fields.ReadBytes(length), context, values[index]);
     }
   }
+  message_fields = fields;
 }
 
 }  // namespace hexad::server

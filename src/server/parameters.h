@@ -17,19 +17,35 @@ sql::TypeId ResolveParameterType(uint32_t oid);
 class FormatList {
  public:
   // Reads a count and that many codes.
-  explicit FormatList(FieldReader& fields);
+  explicit FormatList(FieldReader& fields)
+      : codes_(fields.ReadBytes(fields.ReadInteger<uint16_t>() * sizeof(sql::Format))) {
+    for (size_t offset = 0; offset < codes_.size(); offset += sizeof(sql::Format)) {
+      if (const sql::Format format = LoadFormat(offset); format != sql::Format::kText && format != sql::Format::kBinary)
+          [[unlikely]] {
+        ThrowUnsupportedFormat(format);
+      }
+    }
+  }
 
   [[nodiscard]] size_t GetCount() const { return codes_.size() / sizeof(sql::Format); }
   // As SelectFormat.
   [[nodiscard]] sql::Format GetFormat(size_t index) const {
-    if (codes_.empty()) return sql::Format::kText;
-    const size_t offset = GetCount() == 1 ? 0 : index * sizeof(sql::Format);
-    return sql::Format{sql::LoadBigEndian<int16_t>({codes_.data() + offset, sizeof(sql::Format)})};
+    return codes_.empty() ? sql::Format::kText : LoadFormat(GetCount() == 1 ? 0 : index * sizeof(sql::Format));
   }
   // Throws 08P01 unless there is no code, one, or `item_count`.
-  void CheckCount(size_t item_count, std::string_view item_name) const;
+  void CheckCount(size_t item_count, std::string_view item_name) const {
+    if (GetCount() > 1 && GetCount() != item_count) [[unlikely]] {
+      ThrowCountMismatch(GetCount(), item_count, item_name);
+    }
+  }
 
  private:
+  [[noreturn]] static void ThrowUnsupportedFormat(sql::Format format);
+  [[noreturn]] static void ThrowCountMismatch(size_t format_count, size_t item_count, std::string_view item_name);
+  [[nodiscard]] sql::Format LoadFormat(size_t offset) const {
+    return sql::Format{sql::LoadBigEndian<int16_t>({codes_.data() + offset, sizeof(sql::Format)})};
+  }
+
   std::string_view codes_;
 };
 

@@ -76,11 +76,14 @@ uint8_t ConsumeByte(std::string_view& input) { return ConsumeBytes(input, 1).fro
 
 // Appends `header`, then the low `size` bytes of `value`, most significant first.
 void AppendSuffixed(uint8_t header, uint64_t value, size_t size, std::string& output) {
-  char bytes[1 + sizeof(value)];
-  boost::endian::native_to_big_inplace(value);
-  std::memcpy(bytes + 1, &value, sizeof(value));
-  bytes[sizeof(value) - size] = static_cast<char>(header);
-  output.append(bytes + sizeof(value) - size, size + 1);
+  if (size == sizeof(value)) {
+    output.push_back(static_cast<char>(header));
+    return AppendBigEndian(value, output);
+  }
+  // One word, because a copy from several recent stores would wait for them.
+  const uint64_t word =
+      boost::endian::native_to_big(uint64_t{header} << 56 | (value << (56 - 8 * size) & UINT64_MAX >> 8));
+  output.append(reinterpret_cast<const char*>(&word), size + 1);
 }
 
 // Shifts `size` bytes from `input` into `high_bits`.

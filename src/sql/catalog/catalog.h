@@ -89,6 +89,11 @@ class SessionCatalog {
     return (stamp.path_version == 0 || stamp.path_version == path_version_) &&
            (stamp.generation == 0 || stamp.generation == generation_);
   }
+  // Unless they have their own changes, sessions with the same version see the same schema.
+  uint64_t GetVersion() {
+    UpdateVersion();
+    return version_;
+  }
   // Changes whenever the session's view of the schema may have.
   uint64_t GetGeneration() {
     UpdateVersion();

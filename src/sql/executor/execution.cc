@@ -32,7 +32,7 @@ Execution::Activation::~Activation() {
 
 Execution::Execution(const Program& program)
     : program(program),
-      context(program.context),
+      context(*program.context),
       memory(context),
       listed_catalog_(context.portal_catalog),
       ctes_(program.ctes.size()),

@@ -57,7 +57,7 @@ Node::Node(SlotSet own_slots, NodePointer first_child, NodePointer second_child)
 
 void Node::Prepare(const SlotSet& required_slots, Program& program) {
   program.stack_guard.CheckDepth();
-  program.context.transaction.CheckForInterrupt();
+  program.context->transaction.CheckForInterrupt();
   output_slots = required_slots & defined_slots;
   SlotSet used_slots = PrepareSelf(program);
   for (auto child = children.rbegin(); child != children.rend(); ++child) {

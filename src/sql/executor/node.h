@@ -128,7 +128,8 @@ struct Program {
   SlotSet ListUsedSlots(const std::optional<Expression>& expression);
   void PrepareSubquery(size_t index);
 
-  ExecutionContext& context;
+  // Of the session that plans or executes it.
+  ExecutionContext* context;
   std::vector<TypeId> slot_types;
   std::deque<Subquery> bound_subqueries;
   std::vector<SubqueryPlan> subqueries;

@@ -5,6 +5,7 @@
 #include "sql/limits.h"
 #include "sql/optimizer/optimizer.h"
 #include "sql/parser/identifier.h"
+#include "sql/statements/planner.h"
 #include "sql/statements/row_buffer.h"
 
 namespace hexad::sql {
@@ -63,23 +64,27 @@ class QueryPlan final : public Plan {
              : statement.locks_rows ? StatementClass::kLockingRead
                                     : StatementClass::kRead,
              GetCommandTag(*statement.query), /*has_row_count=*/true),
-        program_{.context = binder.GetContext(), .slot_types = binder.GetSlotTypes()} {
+        program_{.context = &binder.GetContext(), .slot_types = binder.GetSlotTypes()} {
     result_columns = statement.query->columns;
     returns_rows = !statement.query->write || !result_columns.empty();
     is_lock_wait_forbidden = statement.is_lock_wait_forbidden;
     table_uses = std::move(statement.table_uses);
+    // The nodes of a write keep their session.
+    is_shareable = statement_class != StatementClass::kWrite && !table_uses.empty();
     Optimizer(statement, program_).PlanStatement();
     memory_bytes = EstimateBytes(program_.root.get());
     for (const SubqueryPlan& subquery : program_.subqueries) memory_bytes += EstimateBytes(subquery.root.get());
     for (const CtePlan& cte : program_.ctes) memory_bytes += EstimateBytes(cte.root.get());
   }
 
+  void SetSession(const SessionState& session) override { program_.context = &session.context; }
+
   // A write runs to completion before it returns its first row, so a row limit never leaves it half done.
   Outcome Execute() override {
-    program_.context.has_loaded_first_pages = false;
+    program_.context->has_loaded_first_pages = false;
     auto stream = std::make_unique<QueryStream>(program_);
     if (statement_class != StatementClass::kWrite) return {.rows = std::move(stream)};
-    auto rows = returns_rows ? std::make_unique<RowBuffer>(result_columns, program_.context, "RETURNING") : nullptr;
+    auto rows = returns_rows ? std::make_unique<RowBuffer>(result_columns, *program_.context, "RETURNING") : nullptr;
     uint64_t row_count = 0;
     for (; const Row* row = stream->ReadRow(); ++row_count) {
       if (returns_rows) rows->AddRow(*row);

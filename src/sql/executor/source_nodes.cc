@@ -36,7 +36,7 @@ struct ScanNode : Node {
       used_slots = program.ListUsedSlots(outer_part);
     }
     if (specification.row_limit_slot) used_slots |= SlotSet(std::vector{*specification.row_limit_slot});
-    plan.emplace(*specification.table, std::move(request), program.context);
+    plan.emplace(*specification.table, std::move(request), *program.context);
     return used_slots;
   }
 

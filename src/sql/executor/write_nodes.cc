@@ -25,7 +25,7 @@ struct LockNode : Node {
       for (size_t column = 0; column < locked.slots.count; ++column) {
         request.columns[column] = slots.Contains(locked.slots[column]) || output_slots.Contains(locked.slots[column]);
       }
-      plans.emplace_back(*locked.table, std::move(request), program.context);
+      plans.emplace_back(*locked.table, std::move(request), *program.context);
     }
     return slots;
   }

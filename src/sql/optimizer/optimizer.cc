@@ -127,7 +127,7 @@ void Optimizer::InlineCte(Source& source) {
 }
 
 void Optimizer::FoldQuery(Query& query) {
-  ExecutionContext& context = program_.context;
+  ExecutionContext& context = *program_.context;
   const auto fold = [&context](Expression& expression) { FoldConstants(expression, context); };
   for (Source& source : query.sources) FoldSource(source, context);
   FoldConstants(query.filter, context);
@@ -277,7 +277,7 @@ NodePointer Optimizer::PlanExtremeRows(const Query& query) {
                            .order = {*order},
                            .row_limit_slot = AllocateSlot(TypeId::kInt8)};
     scan.order[0].expression.detail -= source.slots.first;
-    if (!ChooseScanPath(*source.table, scan.filter, scan.order, /*is_limited=*/true, program_.context).is_ordered)
+    if (!ChooseScanPath(*source.table, scan.filter, scan.order, /*is_limited=*/true, *program_.context).is_ordered)
       return nullptr;
     LimitSpecification limit{.limit = MakeConstant(TypeId::kInt8, int64_t{1}), .bound_slot = *scan.row_limit_slot};
     NodePointer row = MakeLimit(MakeScan(std::move(scan)), std::move(limit));

@@ -40,7 +40,7 @@ class Optimizer {
   void PlanStatement();
 
   // These are for JoinPlanner.
-  [[nodiscard]] ExecutionContext& GetContext() const { return program_.context; }
+  [[nodiscard]] ExecutionContext& GetContext() const { return *program_.context; }
   // Replaces the only reference to a CTE by the CTE's query, if that changes no result.
   void InlineCte(Source& source);
   // For a source that is neither a table nor an inner or left join.

@@ -15,9 +15,10 @@ constexpr size_t kMinAddedBytesBeforeRemoval = size_t{4} << 20;
 }  // namespace
 
 bool PlanKey::operator==(const PlanKey& other) const {
-  return catalog == other.catalog && text == other.text && std::ranges::equal(declared_types, other.declared_types) &&
-         time_zone == other.time_zone && interval_style == other.interval_style &&
-         std::ranges::equal(search_path, other.search_path) && user == other.user;
+  return catalog_version == other.catalog_version && text == other.text &&
+         std::ranges::equal(declared_types, other.declared_types) && time_zone == other.time_zone &&
+         interval_style == other.interval_style && std::ranges::equal(search_path, other.search_path) &&
+         user == other.user;
 }
 
 SharedStatement::SharedStatement(const PlanKey& key, std::shared_ptr<const ParsedStatement> syntax, const Plan& plan,
@@ -45,8 +46,10 @@ void PlanLease::ReturnPlan() {
 }
 
 size_t PlanPool::EstimateBytes(const ParsedStatement& syntax, const Plan& plan) {
-  return syntax.GetMemoryBytes() + plan.memory_bytes +
-         (plan.catalog == nullptr ? 0 : plan.catalog->stored_entry.size());
+  size_t byte_count = syntax.GetMemoryBytes() + plan.memory_bytes;
+  if (plan.table != nullptr) byte_count += plan.catalog->stored_entry.size();
+  for (const TableUse& use : plan.table_uses) byte_count += use.catalog->stored_entry.size();
+  return byte_count;
 }
 
 std::shared_ptr<PlanGroup> PlanPool::JoinGroup(const PlanKey& key) {

@@ -28,14 +28,13 @@ struct PlanKey {
   bool operator==(const PlanKey& other) const;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const PlanKey& key) {
-    return Hash::combine(std::move(hash), absl::string_view(key.text.data(), key.text.size()), key.catalog);
+    return Hash::combine(std::move(hash), absl::string_view(key.text.data(), key.text.size()), key.catalog_version);
   }
 
   std::string_view text;
   std::span<const TypeId> declared_types;
-  // The rest is unset for a transaction statement. The table's part also identifies the version of the catalog,
-  // because each version has its own objects.
-  const Catalog* catalog = nullptr;
+  // The rest is unset for a transaction statement.
+  uint64_t catalog_version = 0;
   TimeZone time_zone;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   // The setting, and the value of its "$user".
@@ -118,7 +117,7 @@ class PlanLease {
 // parse the same text for each execution.
 class PlanPool {
  public:
-  // Of the syntax, the plan and the table's definition. A larger statement keeps a plan of its own.
+  // Of the syntax, the plan and the tables' definitions. A larger statement keeps a plan of its own.
   static constexpr size_t kMaxStatementBytes = size_t{128} << 10;
 
   // Roughly what a group with one plan keeps alive.

@@ -409,7 +409,7 @@ class SqlSession final : public Session {
 
   std::string_view FormatTag(const Plan& plan, uint64_t row_count) {
     if (!plan.has_row_count) return plan.tag;
-    char* end = std::ranges::copy(plan.tag, tag_buffer_.begin()).out;
+    char* end = tag_buffer_.data() + plan.tag.copy(tag_buffer_.data(), plan.tag.size());
     *end++ = ' ';
     return {tag_buffer_.begin(), std::to_chars(end, tag_buffer_.end(), row_count).ptr};
   }

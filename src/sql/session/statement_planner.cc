@@ -1,9 +1,23 @@
 #include "sql/session/statement_planner.h"
 
+#include <algorithm>
+
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
 
 namespace hexad::sql {
+namespace {
+
+bool IsTransactionStatement(const ParsedStatement& syntax) {
+  return syntax.GetRoot().node_case == HEXAD_AST_KIND(TRANSACTION_STMT);
+}
+
+bool HaveSameTables(const Plan& left, const Plan& right) {
+  const auto get_oid = [](const TableUse& use) { return use.table->oid; };
+  return left.table == right.table && std::ranges::equal(left.table_uses, right.table_uses, {}, get_oid, get_oid);
+}
+
+}  // namespace
 
 PlanPool& StatementPlanner::GetPool() {
   if (pool_ == nullptr || pool_loop_ != EventLoop::GetCurrent()) {
@@ -18,21 +32,40 @@ std::optional<PlanKey> StatementPlanner::MakeKey(const ParsedStatement& syntax, 
   const ExecutionContext& context = state_.context;
   if (!syntax.IsWholeQuery() || syntax.GetMemoryBytes() > PlanPool::kMaxStatementBytes) return std::nullopt;
   PlanKey key{.text = syntax.GetQueryText(), .declared_types = declared_types};
-  if (syntax.GetRoot().node_case == HEXAD_AST_KIND(TRANSACTION_STMT)) return key;
-  if (catalog == nullptr || context.catalog.HasOwnChanges() || context.max_usable_index_count != SIZE_MAX) {
+  if (IsTransactionStatement(syntax)) return key;
+  if (!IsDataStatement(syntax) || context.catalog.HasOwnChanges() || context.max_usable_index_count != SIZE_MAX) {
     return std::nullopt;
   }
+  key.catalog_version = context.catalog.GetVersion();
+  if (catalog != nullptr && context.catalog.GetPart(catalog->key).get() != catalog) return std::nullopt;
   const SettingValues& settings = context.settings.GetValues();
-  key.catalog = catalog;
   key.time_zone = settings.time_zone;
   key.interval_style = settings.interval_style;
   key.search_path = *settings.search_path;
-  key.user = context.session_options.user;
+  key.user = settings.role.empty() ? context.session_options.user : settings.role;
   return key;
 }
 
-bool StatementPlanner::IsCurrentPart(const Catalog* catalog) {
-  return catalog == nullptr || state_.context.catalog.GetPart(catalog->key).get() == catalog;
+bool StatementPlanner::IsKeyCurrent(const PlanKey& key, const ParsedStatement& syntax) {
+  return IsTransactionStatement(syntax) || state_.context.catalog.GetVersion() == key.catalog_version;
+}
+
+std::optional<StatementPlanner::Result> StatementPlanner::TryJoinGroup(const PlanKey& key,
+                                                                       const ParsedStatement& syntax) {
+  std::shared_ptr<PlanGroup> group = GetPool().JoinGroup(key);
+  if (group == nullptr) return std::nullopt;
+  const SharedStatement& shared = *group->statement;
+  // The locks that planning would take.
+  for (const TableUse& use : shared.description->table_uses) {
+    if (!state_.context.transaction.TryLockTree(use.table->primary_key.tree, engine::TreeLockMode::kRead)) {
+      return std::nullopt;
+    }
+  }
+  const CatalogStamp stamp = state_.context.catalog.RepeatLookups(shared.description->catalog_stamp);
+  // Last, because any lookup can find a new version.
+  if (!IsKeyCurrent(key, syntax)) return std::nullopt;
+  RecordProbe("sql.plan_shared");
+  return Result{shared.description, std::move(group), shared.signature, stamp};
 }
 
 StatementPlanner::Result StatementPlanner::FindOrCreatePlan(const std::shared_ptr<const ParsedStatement>& syntax,
@@ -40,23 +73,15 @@ StatementPlanner::Result StatementPlanner::FindOrCreatePlan(const std::shared_pt
                                                             const std::shared_ptr<const Catalog>& catalog,
                                                             bool may_share) {
   const std::optional<PlanKey> key = may_share ? MakeKey(*syntax, declared_types, catalog.get()) : std::nullopt;
-  if (std::shared_ptr<PlanGroup> group = key ? GetPool().JoinGroup(*key) : nullptr) {
-    const SharedStatement& shared = *group->statement;
-    const CatalogStamp stamp = state_.context.catalog.RepeatLookups(shared.description->catalog_stamp);
-    // Last, because any lookup can find a new version.
-    if (IsCurrentPart(catalog.get())) {
-      RecordProbe("sql.plan_shared");
-      return {shared.description, std::move(group), shared.signature, stamp};
-    }
-  }
+  if (std::optional<Result> result = key ? TryJoinGroup(*key, *syntax) : std::nullopt) return *std::move(result);
 
   auto signature = std::make_shared<StatementSignature>();
   signature->parameter_types.assign(declared_types.begin(), declared_types.end());
   std::shared_ptr<Plan> plan = PlanStatement(state_, *syntax, signature->parameter_types, catalog);
   signature->result_columns = plan->result_columns;
   const CatalogStamp stamp = plan->catalog_stamp;
-  if (!key || !plan->is_shareable || plan->catalog != catalog ||
-      PlanPool::EstimateBytes(*syntax, *plan) > PlanPool::kMaxStatementBytes || !IsCurrentPart(catalog.get())) {
+  if (!key || !plan->is_shareable || PlanPool::EstimateBytes(*syntax, *plan) > PlanPool::kMaxStatementBytes ||
+      !IsKeyCurrent(*key, *syntax)) {
     return {std::move(plan), nullptr, std::move(signature), stamp};
   }
   const auto shared = std::make_shared<const SharedStatement>(*key, syntax, *plan, std::move(signature));
@@ -98,7 +123,7 @@ PlanLease StatementPlanner::TryAddPlan(const SessionStatement& statement) {
   RunWithFormats(shared.GetKey().time_zone, shared.GetKey().interval_style,
                  [&] { plan = PlanStatement(state_, *shared.syntax, parameter_types, shared.description->catalog); });
   if (!state_.context.catalog.IsCurrent(statement.catalog_stamp)) return {};
-  if (plan->table != shared.description->table) {
+  if (!HaveSameTables(*plan, *shared.description)) {
     throw Error(sql_state::kInternalError, "a current {} statement was planned for another table", plan->tag);
   }
   return {std::move(plan), *statement.group, state_.context};

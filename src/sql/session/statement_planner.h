@@ -58,8 +58,10 @@ class StatementPlanner {
   // Absent if other sessions cannot have an equal statement.
   std::optional<PlanKey> MakeKey(const ParsedStatement& syntax, std::span<const TypeId> declared_types,
                                  const Catalog* catalog);
-  // Whether `catalog`, unless it is null, is the session's part in the current version.
-  bool IsCurrentPart(const Catalog* catalog);
+  // False if the session's catalog has changed since MakeKey.
+  bool IsKeyCurrent(const PlanKey& key, const ParsedStatement& syntax);
+  // Absent if the group of `key` does not exist, or cannot be joined without a wait.
+  std::optional<Result> TryJoinGroup(const PlanKey& key, const ParsedStatement& syntax);
   // Replaces the session's settings for reading literals while `plan_statement` runs.
   void RunWithFormats(const TimeZone& time_zone, IntervalStyle interval_style,
                       absl::FunctionRef<void()> plan_statement);

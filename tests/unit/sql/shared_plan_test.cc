@@ -162,6 +162,12 @@ TEST(SharedPlanTest, NamesFollowEachSessionsSearchPathAndUser) {
     EXPECT_EQ(PrepareAndRun(other_user, kSelect, {int64_t{1}}), "f");
     const auto statement = second.Prepare(kSelect);
     EXPECT_EQ(CountSharedStatements(), 1);
+    EXPECT_EQ(second.Query("CREATE ROLE other"), "CREATE ROLE");
+    second.Query("GRANT SELECT ON t TO other; GRANT USAGE ON SCHEMA other TO other");
+    EXPECT_EQ(PrepareAndRun(first, kSelect, {int64_t{1}}), "t");
+    EXPECT_EQ(second.Query("SET ROLE other"), "SET");
+    EXPECT_EQ(PrepareAndRun(second, kSelect, {int64_t{1}}), "f");
+    second.Query("RESET ROLE");
     EXPECT_EQ(RunStatement(second, statement, {int64_t{1}}), "t");
     second.Query("SET search_path = other");
     EXPECT_EQ(RunStatement(second, statement, {int64_t{1}}), "f");
@@ -193,6 +199,35 @@ TEST(SharedPlanTest, SchemaChangesReachEverySessionOnlyOnceCommitted) {
     EXPECT_EQ(RunStatement(second, insert, {int64_t{3}}), "3");
     first.Query("DROP TYPE color; CREATE TYPE color AS ENUM ('blue')");
     EXPECT_EQ(RunStatement(second, select, {int64_t{0}}), "22P02");
+  });
+}
+
+TEST(SharedPlanTest, JoinFollowsItsSessionAndLocksEachTable) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient first(server);
+    TestClient second(server);
+    CreateNumberedTable(first, 2);
+    first.Query("CREATE TABLE u (id int PRIMARY KEY, v int DEFAULT 5); INSERT INTO u VALUES (1), (2)");
+    constexpr std::string_view kJoin = "SELECT k, v FROM t JOIN u USING (id) WHERE id >= $1 ORDER BY id";
+    first.Query("BEGIN; UPDATE u SET v = 6");
+    const auto portal = first.Bind(first.Prepare(kJoin), {int64_t{1}}, /*is_named=*/true);
+    EXPECT_EQ(first.Execute(*portal, 1), "-1,6...");
+    const auto statement = second.Prepare(kJoin);
+    EXPECT_EQ(RunStatement(second, statement, {int64_t{2}}), "-2,5");
+    EXPECT_EQ(first.Execute(*portal), "-2,6");
+    first.Query("ROLLBACK");
+    EXPECT_EQ(CountAddedPlans(), 1);
+
+    second.Query("BEGIN");
+    second.Prepare(kJoin);
+    EXPECT_EQ(CountSharedStatements(), 2);
+    std::string response;
+    first.StartQuery("ALTER TABLE u DROP v; ALTER TABLE u ADD v int DEFAULT 7", response);
+    EXPECT_EQ(response, "");
+    second.Query("COMMIT");
+    Sleep(100ms);
+    EXPECT_EQ(response, "ALTER TABLE");
+    EXPECT_EQ(RunStatement(second, statement, {int64_t{2}}), "-2,7");
   });
 }
 
