@@ -13,6 +13,7 @@
 #include <cstring>
 #include <fstream>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "runtime/check.h"
@@ -23,7 +24,9 @@ namespace {
 // A multiple of every supported page size, and larger than any frame, so that an overflow cannot step over it.
 constexpr size_t kGuardBytes = size_t{64} << 10;
 // Address space that one thread retains for each stack size. Only the pages that fibers touched are resident.
-constexpr size_t kPoolCapacityBytes = size_t{64} << 20;
+constexpr size_t kRetainedBytes = size_t{64} << 20;
+// For each size too. Those beyond kRetainedBytes are the surplus.
+constexpr size_t kMaxPooledStackCount = 4096;
 // MADV_GUARD_INSTALL of Linux 6.13, which Debian 12's headers lack.
 constexpr int kInstallGuardAdvice = 102;
 constexpr size_t kDefaultMaxMapCount = 65530;
@@ -70,11 +73,11 @@ std::atomic<size_t> total_pool_capacity;
 
 struct StackList {
   // Returns whether the list may take one more stack. Only growth touches shared state.
-  bool TryReserveEntry(size_t stack_bytes) {
+  bool TryReserveEntry() {
     if (stacks.size() < capacity) {
       return true;
     }
-    if (capacity * stack_bytes >= kPoolCapacityBytes ||
+    if (capacity >= kMaxPooledStackCount ||
         (capacity > 0 && total_pool_capacity >= GetStackCapacity() / kPooledStackDivisor)) {
       return false;
     }
@@ -132,11 +135,26 @@ void ReleaseStack(std::span<char> stack) {
 #ifdef __SANITIZE_ADDRESS__
   __asan_unpoison_memory_region(stack.data(), stack.size());
 #endif
-  if (StackList& list = pool.stacks_by_size[stack.size()]; list.TryReserveEntry(stack.size())) {
+  if (StackList& list = pool.stacks_by_size[stack.size()]; list.TryReserveEntry()) {
     list.stacks.push_back(stack.data());
   } else {
     UnmapStack(stack);
   }
+}
+
+bool UnmapSurplusStacks(size_t max_count) {
+  bool has_surplus = false;
+  for (auto& [size, list] : pool.stacks_by_size) {
+    const size_t retained_count = std::max<size_t>(kRetainedBytes / size, 1);
+    for (; max_count > 0 && list.stacks.size() > retained_count; --max_count) {
+      UnmapStack({list.stacks.back(), size});
+      list.stacks.pop_back();
+    }
+    const size_t capacity = std::min(list.capacity, std::max(retained_count, list.stacks.size()));
+    if (capacity != list.capacity) total_pool_capacity -= std::exchange(list.capacity, capacity) - capacity;
+    has_surplus |= list.stacks.size() > retained_count;
+  }
+  return has_surplus;
 }
 
 }  // namespace hexad

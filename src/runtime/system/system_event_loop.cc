@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "runtime/check.h"
+#include "runtime/fiber_stack.h"
 #include "runtime/polling_hints.h"
 #include "runtime/spin_lock.h"
 #include "runtime/system/thread_start.h"
@@ -29,6 +30,9 @@ constexpr int kMinCreditForSpinning = 4;
 constexpr int kSleepAllowanceFactor = 3;
 // After ExpectWork, the loop polls for this multiple of `max_spin_duration`. See journal/decisions/leadership.md.
 constexpr int kExpectedWorkSpinFactor = 8;
+
+constexpr Duration kStackReleasePeriod = 100ms;
+constexpr size_t kStacksPerRelease = 8;
 
 }  // namespace
 
@@ -154,7 +158,15 @@ bool SystemEventLoop::PollDescriptors(int timeout_ms) {
   return event_count > 0;
 }
 
+void SystemEventLoop::ReleaseStacksIfDue(TimePoint now) {
+  if (now < next_stack_release_time_) return;
+  next_stack_release_time_ = now + kStackReleasePeriod;
+  // The timer only ends the loop's next sleep.
+  if (UnmapSurplusStacks(kStacksPerRelease)) StartTimer(next_stack_release_time_, [] {});
+}
+
 void SystemEventLoop::WaitForWork(TimePoint idle_start) {
+  ReleaseStacksIfDue(idle_start);
   if (const TimePoint end_time = std::min(GetPollDelayEnd(), timers_.GetEarliestDeadline()); end_time > idle_start) {
     std::this_thread::sleep_for(end_time - idle_start);
     spin_credit_ = 0;

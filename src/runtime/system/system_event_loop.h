@@ -59,6 +59,7 @@ class SystemEventLoop final : public EventLoop {
   [[nodiscard]] bool HasTasks() const;
   // Returns whether any descriptor was ready.
   bool PollDescriptors(int timeout_ms);
+  void ReleaseStacksIfDue(TimePoint now);
   void WaitForWork(TimePoint idle_start);
   // Returns whether work arrived.
   bool TrySpinUntil(TimePoint end_time);
@@ -77,6 +78,7 @@ class SystemEventLoop final : public EventLoop {
   std::vector<Task> running_tasks_;
   TimerState timer_state_;
   // Raised by each idle period that spinning covered or might have covered, and lowered most by a spin that failed.
+  TimePoint next_stack_release_time_;
   int spin_credit_ = 0;
 
   // Other threads read these two. `busy_since_` is kNoDeadline while the loop waits, and `busy_time_` ends there.

@@ -1,6 +1,7 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "runtime/fiber_stack.h"
 #include "unit/runtime/test_support.h"
 
 namespace hexad {
@@ -122,6 +123,27 @@ TEST_F(FiberTest, DiscardingFibersReusesTheirStacksWithoutUnwinding) {
   }
   ASSERT_EQ(frame_addresses.size(), 2);
   EXPECT_EQ(frame_addresses[0], frame_addresses[1]);
+}
+
+TEST(FiberStackTest, SurplusStacksAreReusedUntilTheyAreUnmappedInSteps) {
+  // A thread retains four of this size, which no other test uses.
+  constexpr size_t kStackBytes = size_t{16} << 20;
+  UnmapSurplusStacks(SIZE_MAX);
+  std::vector<std::span<char>> stacks(7);
+  for (std::span<char>& stack : stacks) stack = AllocateStack(kStackBytes);
+  for (const std::span<char> stack : stacks) {
+    stack.back() = 1;
+    ReleaseStack(stack);
+  }
+  EXPECT_TRUE(UnmapSurplusStacks(2));
+  EXPECT_FALSE(UnmapSurplusStacks(2));
+  size_t reused_count = 0;
+  for (std::span<char>& stack : stacks) {
+    stack = AllocateStack(kStackBytes);
+    reused_count += stack.back();
+  }
+  EXPECT_EQ(reused_count, 4);
+  for (const std::span<char> stack : stacks) ReleaseStack(stack);
 }
 
 TEST(FiberDeathTest, AccessBelowTheStackFaults) {
