@@ -24,7 +24,7 @@ constexpr int32_t kStepGrowthFactor = 4;
 constexpr int32_t kMaxStep = kPageBytes;
 // With this few searches, memory latency limits them and not its bandwidth, so each also prefetches the pivot after
 // next.
-constexpr size_t kMaxLatencyBoundCount = 3;
+constexpr size_t kMaxLatencyBoundCount = 8;
 
 constexpr std::array<__uint128_t, kHeadBytes + 1> kHeadMasks = [] {
   std::array<__uint128_t, kHeadBytes + 1> masks{};
@@ -89,7 +89,7 @@ void BatchDescender::AddDescent(Descent& descent) { searches_.emplace_back(desce
   Search** running_end = running;
   for (Search& search : searches_) *running_end++ = &search;
   for (size_t round = 0; round < kMaxRoundCount && running_end != running; ++round) {
-    for (Search* const search : std::span(running, running_end)) PrefetchNode(pool, *search);
+    PrefetchNodes(pool.GetFrames(), {running, running_end});
     Search** entered_end = entered;
     Search** predicted_end = predicted;
     Search** unpredicted_end = unpredicted;
@@ -100,7 +100,7 @@ void BatchDescender::AddDescent(Descent& descent) { searches_.emplace_back(desce
     }
     SearchNodes({predicted, predicted_end}, {unpredicted, unpredicted_end});
     for (Search* const search : std::span(entered, entered_end)) {
-      search->level == 0 ? LeaveLeaf(pool, loop, *search) : LeaveInnerNode(pool, *search);
+      search->level == 0 ? LeaveLeaf(pool, loop, *search) : LeaveInnerNode(*search);
     }
     running_end = std::remove_if(running, running_end,
                                  [](const Search* search) { return search->descent->state != State::kRunning; });
@@ -110,12 +110,24 @@ void BatchDescender::AddDescent(Descent& descent) { searches_.emplace_back(desce
   ABSL_ANNOTATE_IGNORE_READS_END();
 }
 
-void BatchDescender::PrefetchNode(BufferPool& pool, Search& search) {
-  search.frame = pool.GetFrames().GetTable().FindLikelyFrame(search.descent->page_id);
-  if (search.frame == nullptr) return;
-  PrefetchLine(search.frame);
-  const Page& node = pool.GetFrames().GetPage(*search.frame);
-  search.descent->needs_only_cell&& search.predicted_fraction < 0 ? PrefetchSlots(node) : PrefetchLine(&node);
+// A prefetch waits for its address translation, so only those of a short loop overlap.
+void BatchDescender::PrefetchNodes(FramePool& frames, std::span<Search* const> searches) {
+  for (const Search* const search : searches) frames.GetTable().PrefetchBucket(search->descent->page_id);
+  for (Search* const search : searches) search->frame = frames.GetTable().FindLikelyFrame(search->descent->page_id);
+  for (const Search* const search : searches) {
+    if (search->frame == nullptr) continue;
+    PrefetchLine(search->frame);
+    PrefetchLine(&frames.GetPage(*search->frame));
+  }
+  for (const Search* const search : searches) {
+    if (search->frame == nullptr || !search->descent->needs_only_cell) continue;
+    const Page& leaf = frames.GetPage(*search->frame);
+    if (search->predicted_fraction < 0 || search->is_rightmost) {
+      PrefetchSlots(leaf);
+    } else {
+      PrefetchLine(GetBoundedAddress(leaf, kSlotArrayOffset + search->predicted_index * kSlotBytes));
+    }
+  }
 }
 
 bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search) {
@@ -235,7 +247,7 @@ void BatchDescender::SearchNodes(std::span<Search*> predicted, std::span<Search*
   }
 }
 
-void BatchDescender::LeaveInnerNode(BufferPool& pool, Search& search) {
+void BatchDescender::LeaveInnerNode(Search& search) {
   Descent& descent = *search.descent;
   const size_t child_index = GetChildIndex({static_cast<uint16_t>(search.begin), search.is_match});
   const PageId child = GetUncheckedChild(*search.node, child_index);
@@ -243,7 +255,6 @@ void BatchDescender::LeaveInnerNode(BufferPool& pool, Search& search) {
   if (!search.frame->IsOptimisticReadValid(search.latch_version)) [[unlikely]] {
     return;
   }
-  pool.GetFrames().GetTable().PrefetchBucket(child);
   PredictPositionInChild(search, child_index);
   descent.page_id = child;
   descent.parent = search.frame;
@@ -264,6 +275,7 @@ void BatchDescender::PredictPositionInChild(Search& search, size_t child_index) 
   const KeyHead range = (LoadCellHead(*search.node, child_index + 1) - lower_bound) >> padding_bits;
   if (range == 0 || range >= kMaxInterpolatedRange) return;
   const KeyHead offset = std::min((search.head - lower_bound) >> padding_bits, range);
+  search.predicted_index = static_cast<uint16_t>(offset);
   search.predicted_fraction =
       (static_cast<float>(static_cast<uint32_t>(offset)) + 0.5F) / static_cast<float>(static_cast<uint32_t>(range));
 }

@@ -69,6 +69,8 @@ class BatchDescender {
     uint64_t structure_version = 0;
     // The key's predicted position in the node, from 0 to 1, or negative.
     float predicted_fraction = -1;
+    // Its index if the keys are consecutive. Only for prefetching.
+    uint16_t predicted_index = 0;
     uint16_t cell_count = 0;
     uint8_t level = 0;
     bool is_match = false;
@@ -81,7 +83,8 @@ class BatchDescender {
   static KeyHead LoadPaddedHead(std::string_view key);
   static KeyHead LoadCellHead(const Page& node, size_t index);
 
-  static void PrefetchNode(BufferPool& pool, Search& search);
+  // Sets the likely frames of the searches' next nodes, and prefetches them.
+  static void PrefetchNodes(FramePool& frames, std::span<Search* const> searches);
   // Returns true if the node can be searched. Otherwise the descent has stopped, or has to try again.
   static bool EnterNode(BufferPool& pool, LoopIndex loop, Search& search);
   static void EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Search& search);
@@ -93,7 +96,7 @@ class BatchDescender {
   template <bool kIsPredicted>
   static std::span<Search*> NarrowRanges(std::span<Search*> searches);
   static void SearchNodes(std::span<Search*> predicted, std::span<Search*> unpredicted);
-  static void LeaveInnerNode(BufferPool& pool, Search& search);
+  static void LeaveInnerNode(Search& search);
   static void PredictPositionInChild(Search& search, size_t child_index);
   static void LeaveLeaf(BufferPool& pool, LoopIndex loop, Search& search);
   // The descent has its hint.
