@@ -7,5 +7,6 @@ But `current_schema()` is stable, and after a schema change it read the catalog 
 then execute the plan, whose key ranges the hint would overwrite when it resumed.
 
 **Fix.** The function fails in a speculation, as a subquery does. The other functions that read the catalog are volatile, or use the session's cache.
+A hint now also takes the plan and the values out of their pools while it runs, so another such function would only cost time.
 
 **Test.** `SharedPlanTest.HintDoesNotWaitForTheCatalog`.

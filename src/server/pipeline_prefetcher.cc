@@ -1,6 +1,7 @@
 #include "server/pipeline_prefetcher.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/probe.h"
 #include "server/parameters.h"
@@ -13,6 +14,41 @@ constexpr size_t kMaxLaterBindCount = 2048;
 constexpr size_t kMaxDecodedBytesBeforeRelease = size_t{1} << 20;
 
 }  // namespace
+
+// Borrows its thread's values, which stay in the processor's cache.
+class PipelinePrefetcher::ParameterBuffer {
+ public:
+  ParameterBuffer() = default;
+  ParameterBuffer(const ParameterBuffer&) = delete;
+  ParameterBuffer& operator=(const ParameterBuffer&) = delete;
+  ~ParameterBuffer() {
+    if (storage_.decoded_bytes <= kMaxDecodedBytesBeforeRelease) GetSpareStorage() = std::move(storage_);
+  }
+
+  // For `count` values from a message of `message_bytes`.
+  std::span<sql::Value> Resize(size_t count, size_t message_bytes) {
+    if (storage_.values.size() < count) storage_.values.resize(count);
+    storage_.decoded_bytes += message_bytes;
+    count_ = count;
+    return std::span(storage_.values).first(count);
+  }
+  [[nodiscard]] std::span<const sql::Value> GetValues() const { return std::span(storage_.values).first(count_); }
+
+ private:
+  struct Storage {
+    std::vector<sql::Value> values;
+    // Bounds the capacity that their strings keep.
+    size_t decoded_bytes = 0;
+  };
+
+  static Storage& GetSpareStorage() {
+    thread_local Storage storage;
+    return storage;
+  }
+
+  Storage storage_ = std::exchange(GetSpareStorage(), {});
+  size_t count_ = 0;
+};
 
 PipelinePrefetcher::PipelinePrefetcher(sql::Session& session, ClientChannel& channel, size_t max_message_bytes,
                                        const sql::StatementPointer& unnamed_statement)
@@ -52,9 +88,10 @@ void PipelinePrefetcher::Reset() {
     // What follows a Sync is usually another transaction, whose locks and reads this one should not wait for. While all
     // pages are cached, pairing a lone statement with it still overlaps their processor cache misses.
     if (expects_misses) payload = ConsumeBind(rest = input, /*stops_at_sync=*/true);
+    ParameterBuffer next_parameters;
     for (; payload && batch_size_ < kMaxBatchSize; payload = ConsumeBind(rest, /*stops_at_sync=*/true)) {
-      const sql::PreparedStatement* const next_statement = DecodeBind(*payload, parameters);
-      announce(next_statement, parameters);
+      const sql::PreparedStatement* const next_statement = DecodeBind(*payload, next_parameters);
+      announce(next_statement, next_parameters.GetValues());
     }
   }
   if (!later_binds_.empty()) RemoveLaterBinds(std::clamp<size_t>(batch_size_, 1, later_binds_.size()));
@@ -117,9 +154,9 @@ void PipelinePrefetcher::RequestLaterReads(std::string_view input) {
 }
 
 void PipelinePrefetcher::RequestReads(std::string_view bind_payload) {
-  std::span<const sql::Value> parameters;
+  ParameterBuffer parameters;
   if (const sql::PreparedStatement* const statement = DecodeBind(bind_payload, parameters)) {
-    session_.RequestReads(*statement, parameters);
+    session_.RequestReads(*statement, parameters.GetValues());
   }
 }
 
@@ -138,17 +175,7 @@ std::optional<std::string_view> PipelinePrefetcher::ConsumeBind(std::string_view
   return std::nullopt;
 }
 
-const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view payload,
-                                                             std::span<const sql::Value>& parameters) {
-  // No hint suspends, so all sessions of a thread use the same values, which stay in the processor's cache.
-  thread_local std::vector<sql::Value> values;
-  thread_local size_t decoded_bytes = 0;
-  // Their strings keep their capacity, which the sizes of the messages bound.
-  if (decoded_bytes > kMaxDecodedBytesBeforeRelease) {
-    values = std::vector<sql::Value>();
-    decoded_bytes = 0;
-  }
-  decoded_bytes += payload.size();
+const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view payload, ParameterBuffer& parameters) {
   try {
     FieldReader fields(payload);
     fields.ReadString();
@@ -157,9 +184,8 @@ const sql::PreparedStatement* PipelinePrefetcher::DecodeBind(std::string_view pa
         (name.empty() ? unnamed_statement_ : session_.FindStatement(name)).get();
     if (statement == nullptr) return nullptr;
     const std::span<const sql::TypeId> types = statement->GetParameterTypes();
-    if (values.size() < types.size()) values.resize(types.size());
-    parameters = std::span(values).first(types.size());
-    ReadParameters(fields, name, types, session_.GetValueContext(/*is_speculative=*/true), values);
+    ReadParameters(fields, name, types, session_.GetValueContext(/*is_speculative=*/true),
+                   parameters.Resize(types.size(), payload.size()));
     return statement;
   } catch (const engine::Error&) {
     RecordProbe("server.prefetch_error");

@@ -47,6 +47,8 @@ class PipelinePrefetcher final : public sql::Pipeline {
   // This fills the engine's batch of announced keys.
   static constexpr size_t kMaxBatchSize = 64;
 
+  class ParameterBuffer;
+
   struct LaterBind {
     uint32_t load_count = 0;
     bool is_resolved = false;
@@ -63,8 +65,8 @@ class PipelinePrefetcher final : public sql::Pipeline {
   void RequestReads(std::string_view bind_payload);
   // Consumes `input` through the next Bind message and returns its payload, unless it may not be interpreted yet.
   std::optional<std::string_view> ConsumeBind(std::string_view& input, bool stops_at_sync = false) const;
-  // Returns null if the message is invalid. `parameters` are valid until the thread's next call.
-  const sql::PreparedStatement* DecodeBind(std::string_view payload, std::span<const sql::Value>& parameters);
+  // Sets `parameters`. Returns null if the message is invalid.
+  const sql::PreparedStatement* DecodeBind(std::string_view payload, ParameterBuffer& parameters);
 
   sql::Session& session_;
   engine::SpeculativeReader& reader_;

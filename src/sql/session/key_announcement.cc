@@ -24,10 +24,11 @@ bool AnnounceKey(const Plan& plan, const Index& index, ExecutionContext& context
 
 bool AnnounceKeys(const Plan& plan, std::span<const Value> parameters, bool is_in_transaction,
                   ExecutionContext& context) {
-  // Nothing here suspends.
-  thread_local std::string key;
-  const absl::Cleanup release_long_key = [] {
-    if (key.capacity() > 2 * engine::kMaxKeyBytes) std::string().swap(key);
+  // Only its capacity is reused.
+  thread_local std::string spare_key;
+  std::string key = std::move(spare_key);
+  const absl::Cleanup return_key = [&key] {
+    if (key.capacity() <= 2 * engine::kMaxKeyBytes) spare_key = std::move(key);
   };
   context.parameters = parameters;
   context.is_speculating = true;

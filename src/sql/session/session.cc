@@ -213,16 +213,18 @@ class SqlSession final : public Session {
   bool Prefetch(const PreparedStatement& statement, std::span<const Value> parameters) override {
     const auto& session_statement = static_cast<const SessionStatement&>(statement);
     if (session_statement.plan == nullptr || session_statement.plan->table == nullptr) return true;
-    const Plan* const plan = planner_.FindIdlePlan(session_statement);
-    return plan != nullptr && AnnounceKeys(*plan, parameters, block_.HasEngineTransaction(), context_);
+    bool is_resolved = false;
+    planner_.RunHint(session_statement, [&](const Plan& plan) {
+      is_resolved = AnnounceKeys(plan, parameters, block_.HasEngineTransaction(), context_);
+    });
+    return is_resolved;
   }
 
   void RequestReads(const PreparedStatement& statement, std::span<const Value> parameters) override {
     const auto& session_statement = static_cast<const SessionStatement&>(statement);
     if (session_statement.plan == nullptr || session_statement.plan->table == nullptr) return;
-    Plan* const plan = planner_.FindIdlePlan(session_statement);
     context_.parameters = parameters;
-    if (plan != nullptr) Speculate(context_, [plan] { plan->RequestReads(); });
+    planner_.RunHint(session_statement, [this](Plan& plan) { Speculate(context_, [&plan] { plan.RequestReads(); }); });
   }
 
   engine::SpeculativeReader& GetSpeculativeReader() override { return context_.speculative_reader; }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "absl/cleanup/cleanup.h"
 #include "sql/session/plan_pool.h"
 #include "sql/session/session_statement.h"
 #include "sql/statements/planner.h"
@@ -29,6 +30,20 @@ class StatementPlanner {
                           const std::shared_ptr<const Catalog>& catalog, bool may_share);
   // For a statement without a group: plans it with its literals in the time zone in which they were first read.
   Result RebuildOwnPlan(const SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog);
+
+  // Calls `give_hint` with a plan of `statement`, unless all are in use. A hint should not suspend, but if it does, no
+  // other session gets that plan meanwhile.
+  template <typename Function>
+  void RunHint(const SessionStatement& statement, const Function& give_hint) {
+    Plan* const plan = FindIdlePlan(statement);
+    if (plan == nullptr) return;
+    if (statement.group == nullptr) return give_hint(*plan);
+    std::vector<std::shared_ptr<Plan>>& idle_plans = statement.group->idle_plans;
+    std::shared_ptr<Plan> removed_plan = std::move(idle_plans.back());
+    idle_plans.pop_back();
+    const absl::Cleanup return_plan = [&] { idle_plans.push_back(std::move(removed_plan)); };
+    give_hint(*plan);
+  }
 
   // These two find nothing if all plans of the statement's group are in use. They never suspend.
   // The result is valid until the session suspends or leases a plan.

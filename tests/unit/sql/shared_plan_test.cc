@@ -97,7 +97,7 @@ TEST(SharedPlanTest, SuspendedPortalsAndLockWaitsKeepTheirOwnPlans) {
   });
 }
 
-// A hint uses an idle plan without a lease, so another session could execute that plan while the hint is suspended.
+// The callers of a hint rely on it not to suspend.
 TEST(SharedPlanTest, HintDoesNotWaitForTheCatalog) {
   const auto run_test = [](TestServer& server) {
     constexpr int kRowCount = 2000;
