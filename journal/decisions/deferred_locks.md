@@ -37,8 +37,10 @@ changes/s. PostgreSQL's best, on 32 connections, was 27, 30 and 29.
 | 2,048 connections | 118; 123; 112 | 129; 129; 114 | 336; 331; 367 | 350; 325; 365 | 4.7; 4.3; 3.9 |
 
 The targets of 80% of the uniform rate and twice its p99 are met. Five times PostgreSQL is **missed**: hot rows no longer limit the rate, and the
-uniform rate is itself below that. The limit is probably the generator or the proxy, since the writer took under four cores and the generator five,
-but it was not profiled. Nothing was measured on separate machines.
+uniform rate is itself below that. Nothing was measured on separate machines.
+
+The limit was the proxy. A later sample of the threads showed its four at 99% of a core each, the generator's nine at 52% and the session threads at 26%.
+A local proxy now has three threads for every 16 cores, instead of two. [docs/performance.md](../../docs/performance.md#a-round-trip-for-each-statement) has the rates.
 
 Keeping a pipeline's parameters is at most 1.5% of the server's instructions on the pipelined ledger (callgrind). Its rate was not measured again.
 
@@ -53,8 +55,19 @@ from the link's pacing and keeps the loops at both ends polling. `scripts/bench 
 | After (two runs) | 61; 65 | 26; 26 | 61; 64 | 26; 25 |
 
 The target is **missed**: the proxy costs 57 to 61%. The guess that pacing and wake-ups were the cause was mostly wrong, and the machines differ too
-much to credit the change with the rest. The rate is the inverse of a hold, which is a number of round trips, and a proxy doubles the TLS writes and
-reads of each. Only a cheaper hop, such as a Unix socket to the proxy, or the setting can close that gap.
+much to credit the change with the rest.
+
+That conclusion was half wrong: a local proxy had `max_spin_duration = 0us`, so its loops had ignored the request to poll. One run each, by the same method:
+
+| | Direct, 32 connections | Proxy | Direct, 128 connections | Proxy |
+|---|---|---|---|---|
+| The proxy does not poll | 59 | 23 | 60 | 25 |
+| It polls, as it now does if the machine has a core for each node and server | 63 | 34 | 61 | 34 |
+| Also no pacing at all, and polling threads call `sched_yield` | 56 | 33 | 55 | 30 |
+
+So the proxy still costs 45%, and pacing is no part of that. The rate is the inverse of a hold, which is a number of round trips, and a proxy doubles the TLS writes and
+reads of each. One write takes 11 µs here, and a direct round trip about 40 (calculated), of which a cost of 20% would allow the proxy only 10 for two writes and two reads.
+Only a cheaper hop, such as a Unix socket to the proxy, or the setting can close that gap.
 
 ## Checks
 

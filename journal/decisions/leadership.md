@@ -134,6 +134,8 @@ transaction. Its profile on the writer is flat: 43% kernel, 13% TLS, and no func
 
 That run's 2.09 for withdrawals is above the 1.4 to 1.7 of the three runs above, which used another table and machine. So the second row is not established.
 
+[A later measurement of each stage](ordinary_applications.md) found more to gain in the commit than in the rounds.
+
 ## Detecting a dead writer
 
 A needless failover costs more than a late one, so a replica needs two signs: the writer's address refuses it or holds

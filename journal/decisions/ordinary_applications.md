@@ -3,7 +3,7 @@
 **Problem.** After the [work on rounds](leadership.md#rounds-for-ordinary-applications), a withdrawal still ran at 0.8 times PostgreSQL's rate at 8 and
 32 clients. The rounds were blamed. That was wrong: with no rounds at all, which is unsafe, the rate was still only 0.80 and 0.93 times PostgreSQL's.
 
-**Method.** The branch commit 5a0afed8 times each stage, and switches variants in a running cluster (`bench/variants.sh` there). An idle virtual machine with
+**Method.** Commit 5a0afed8 times each stage, and switches variants in a running cluster (`bench/variants.sh` there). An idle virtual machine with
 32 cores of AMD Zen 3, one virtio disk with ext4 and no journal, and 12 nodes. Each figure is one run of pgbench for 2 s. Equal variants differ by up to 5%,
 and clusters by up to 10%.
 
@@ -82,3 +82,19 @@ A tree that was ever written without row locks, as a non-unique index is, keeps 
 
 `SKIP LOCKED` also met the rows that other workers had just deleted, whose locks are released before the commit is durable. It now skips a row that such a
 commit has changed, as PostgreSQL does because the lock is still held there, and observes nothing.
+
+## What stands in the way of sysbench
+
+`oltp_read_write` has 14 reads in a transaction. Before these changes, one run each:
+
+| | 32 clients | 256 clients |
+|---|---|---|
+| With rounds | 3,703 | 7,879 |
+| Without (unsafe) | 5,079 | 8,787 |
+
+At 256 clients the 12 session threads of a local cluster were 85% busy, which is 65 µs for each statement, while PostgreSQL may use every core. On a busy machine the writer's profile was 47% kernel,
+12% OpenSSL and 30% Hexad's own code, with no function of that above 1%. Twice PostgreSQL's rate would need over 20 cores for the writer, beside the client and the nodes.
+
+At 32 clients a statement takes 315 µs even without rounds. The probable cause is that `LoopBalancer` fills threads to 60%, where a request waits about twice
+its own service time. That is cheaper than a wake-up only for short statements. A target that falls as statements get longer is untried, and so is counting a round that began
+during a long statement.

@@ -27,4 +27,4 @@ that only leaves a gap, so it is exempt.
 | Scenario | Rows/s | Compared | Target |
 |---|---|---|---|
 | Inserts with identity keys, and no balance updates | 176,000 to 215,000 | 96% to 102% of keys that clients make | 90% |
-| 32 workers drain an outbox with `SKIP LOCKED` | 7,300 to 9,000 | 1.0 to 1.1 times PostgreSQL | 2 times: missed, and not yet profiled |
+| 32 workers drain an outbox with `SKIP LOCKED` | 7,300 to 9,000 | 1.0 to 1.1 times PostgreSQL | 2 times: missed. Each worker [waited for the others' commits](ordinary_applications.md#waiting-for-the-rows-last-change-not-the-leafs) |
