@@ -5,4 +5,7 @@
 **Cause,** from reading. A process exits only if its *first* read of the revocations is refused. A member that has not yet loaded a new revocation answers that read,
 and refuses the next ones. The storage node's start repeated those without a limit.
 
-**Fix.** A refusal during that start also ends the process. No test forces this order of events; the one above meets it by chance.
+**Fix.** A refusal during that start also ends the process.
+
+**Test.** `StartupTest.NodeThatIsRevokedAfterAnyRequestOfItsStartEnds` revokes the node after each number of requests in turn. It showed that the first fix had
+missed the last two, which register the run.

@@ -46,7 +46,16 @@ class Daemon {
     if (process.kind == ProcessKind::kProxy) return;
     environment_.RunFiber([&] {
       client_ = std::make_unique<ClusterClient>(environment_, config, process.site);
-      StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
+      if (process.kind == ProcessKind::kStorage) {
+        // The node's start looks for a member, and listens only after several more requests. With three searches each,
+        // hundreds of nodes keep the members too busy with handshakes to reach each other.
+        Spawn([this] {
+          client_->GetEtcd().WaitForFirstReply(kNoDeadline);
+          StartAccessControl(environment_, client_->GetConfig(), client_->GetEtcd(), kRevocationPeriod);
+        });
+      } else {
+        StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
+      }
       Spawn([this, file = directory.GetConfigFile()] {
         FollowMemberRecords(client_->GetEtcd(), client_->GetConfig(), file);
       });

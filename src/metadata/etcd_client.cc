@@ -163,6 +163,7 @@ EtcdGateway& EtcdClient::GetGateway() {
 absl::StatusOr<KeyValueResult> EtcdClient::Execute(const KeyValueTransaction& transaction, TimePoint deadline) {
   const absl::StatusOr<EtcdGateway::Reply> reply = PostTransaction(GetGateway(), transaction, deadline);
   HEXAD_ASSIGN_OR_RETURN(KeyValueResult result, DecodeReply(reply, DecodeResult));
+  if (const std::scoped_lock lock(mutex_); !std::exchange(has_reply_, true)) first_reply_arrived_.NotifyAll();
   if (result.reads.size() != transaction.reads.size()) {
     return MakeError(absl::StatusCode::kInternal, "etcd answered {} of {} reads", result.reads.size(),
                      transaction.reads.size());
@@ -172,6 +173,12 @@ absl::StatusOr<KeyValueResult> EtcdClient::Execute(const KeyValueTransaction& tr
     return absl::UnknownError("a comparison failed, possibly because another etcd member applied the same transaction");
   }
   return result;
+}
+
+bool EtcdClient::WaitForFirstReply(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  if (!has_reply_) first_reply_arrived_.Wait(lock, deadline);
+  return has_reply_;
 }
 
 absl::StatusOr<std::vector<EtcdMember>> EtcdClient::ListMembers(TimePoint deadline) {

@@ -8,6 +8,7 @@
 
 #include "metadata/key_value_store.h"
 #include "runtime/environment.h"
+#include "runtime/synchronization.h"
 
 namespace hexad::metadata {
 
@@ -67,6 +68,9 @@ class EtcdClient final : public KeyValueStore {
   absl::Status RemoveMember(uint64_t member_id, TimePoint deadline);
   absl::Status UpdateMember(uint64_t member_id, const std::string& peer_url, TimePoint deadline);
 
+  // Returns false if no transaction has had a reply by `deadline`.
+  bool WaitForFirstReply(TimePoint deadline);
+
   // For later requests. Does not suspend.
   void SetEndpoints(std::vector<EtcdEndpoint> endpoints);
 
@@ -75,6 +79,8 @@ class EtcdClient final : public KeyValueStore {
 
   Environment& environment_;
   std::mutex mutex_;
+  bool has_reply_ = false;
+  ConditionVariable first_reply_arrived_;
   EtcdClientOptions options_;
   // The last is current. The others stay, because requests on any loop may still use their connections.
   std::vector<std::shared_ptr<EtcdGateway>> gateways_;

@@ -64,4 +64,9 @@ absl::Status CheckCopyIsKnown(SegmentId segment, uint64_t copy_id, std::span<con
       fmt::format("it has never had copy {:016x} of segment {}, which this node holds", copy_id, segment));
 }
 
+void ExitIfStartIsDenied(Environment& environment, const absl::Status& status) {
+  if (absl::IsPermissionDenied(status))
+    environment.ExitProcess(fmt::format("refusing to start: {}", GetMessage(status)));
+}
+
 }  // namespace hexad::storage

@@ -4,6 +4,7 @@
 
 #include "absl/status/status.h"
 #include "metadata/cluster_store.h"
+#include "runtime/environment.h"
 
 namespace hexad::storage {
 
@@ -21,5 +22,9 @@ absl::Status CheckEtcdIsCurrent(const pb::MetadataPosition& position, const pb::
 // of etcd up to `memberships`, which are all of the volume's, can have named the copy: its segment does not exist yet,
 // or still has a first membership without it.
 absl::Status CheckCopyIsKnown(SegmentId segment, uint64_t copy_id, std::span<const pb::Membership> memberships);
+
+// Ends the process if etcd has denied a request of the node's start. A member that had not yet read the node's
+// revocation may have admitted the earlier ones.
+void ExitIfStartIsDenied(Environment& environment, const absl::Status& status);
 
 }  // namespace hexad::storage

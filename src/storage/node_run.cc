@@ -8,6 +8,7 @@
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
+#include "storage/etcd_check.h"
 
 namespace hexad::storage {
 
@@ -61,6 +62,7 @@ bool NodeRun::ReplaceRunInEtcd() {
       status = cluster_store_.ReplaceRun(options.name, *previous, start_position, deadline);
     }
     if (status.ok()) return is_verified;
+    ExitIfStartIsDenied(store_.GetEnvironment(), status);
     if (is_first) spdlog::warn("waiting for etcd to register the run: {}", GetMessage(status));
     backoff.SleepBeforeRetry();
   }

@@ -22,6 +22,7 @@ namespace hexad::storage {
 namespace {
 
 constexpr int kMaxRetryDelayFactor = 10;
+constexpr int kMaxTimeoutFactor = 4;
 
 template <typename... Arguments>
 absl::Status MakeRefusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -55,13 +56,15 @@ class Startup {
   auto RetryUntilSuccess(const Request& request) -> typename std::invoke_result_t<Request, TimePoint>::value_type {
     Backoff backoff(environment_,
                     {options_.metadata_retry_delay, kMaxRetryDelayFactor * options_.metadata_retry_delay});
+    Duration timeout = options_.metadata_timeout;
     for (bool is_first = true;; is_first = false) {
-      auto result = request(GetTime() + options_.metadata_timeout);
+      auto result = request(GetTime() + timeout);
       if (result.ok()) return *std::move(result);
-      // A member that had not yet read this node's revocation may have admitted the earlier requests.
-      if (absl::IsPermissionDenied(result.status())) {
-        environment_.ExitProcess(fmt::format("refusing to start: {}", GetMessage(result.status())));
+      // A handshake ends at the deadline, so a member with a long queue of them would otherwise complete none.
+      if (absl::IsDeadlineExceeded(result.status())) {
+        timeout = std::min(2 * timeout, kMaxTimeoutFactor * options_.metadata_timeout);
       }
+      ExitIfStartIsDenied(environment_, result.status());
       if (is_first) spdlog::warn("waiting for etcd: {}", result.status().ToString());
       backoff.SleepBeforeRetry();
     }

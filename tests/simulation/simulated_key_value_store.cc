@@ -31,6 +31,8 @@ absl::StatusOr<KeyValueResult> SimulatedKeyValueStore::Client::Execute(const Key
   if (this == &store_.direct_client_) {
     return store_.ApplyTransaction(transaction);
   }
+  if (admitted_count == 0) return absl::PermissionDeniedError("the certificate has been revoked");
+  --admitted_count;
   Random& random = store_.scheduler_.GetRandom();
   const KeyValueStoreOptions& options = store_.options_;
   const auto is_reachable = [&] { return options.is_available && block_count == 0; };

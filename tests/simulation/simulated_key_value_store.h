@@ -47,6 +47,8 @@ class SimulatedKeyValueStore {
   // Cuts `host` off, as on the minority side of a partition. Calls nest.
   void BlockHost(const Host& host);
   void UnblockHost(const Host& host);
+  // Answers `admitted_count` more requests of `host`, and refuses the later ones as those of a revoked certificate.
+  void RevokeHost(const Host& host, size_t admitted_count) { FindClient(host).admitted_count = admitted_count; }
 
   [[nodiscard]] Snapshot TakeSnapshot() const { return {entries_, revision_}; }
   // As when the members are stopped and started on other data directories: requests in flight are never applied.
@@ -65,6 +67,7 @@ class SimulatedKeyValueStore {
                                                      TimePoint deadline) override;
 
     int block_count = 0;
+    size_t admitted_count = SIZE_MAX;
 
    private:
     SimulatedKeyValueStore& store_;

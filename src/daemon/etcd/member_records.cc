@@ -115,7 +115,11 @@ void FollowMemberRecords(metadata::EtcdClient& etcd, const ClusterConfig& config
   std::vector<metadata::EtcdEndpoint> recorded_endpoints;
   std::vector<metadata::EtcdEndpoint> redeployed_endpoints;
   for (std::string addresses = FormatAddresses(initial_endpoints);; Sleep(kMemberRecordPeriod)) {
-    if (const auto records = LoadMemberRecords(etcd, GetTime() + kFollowTimeout); records.ok()) {
+    // Until the first reply, another fiber tries every member, and a second one would double the handshakes.
+    const absl::StatusOr<MemberRecords> records = etcd.WaitForFirstReply(GetTime() + kMemberRecordPeriod)
+                                                      ? LoadMemberRecords(etcd, GetTime() + kFollowTimeout)
+                                                      : absl::UnavailableError("etcd has not replied yet");
+    if (records.ok()) {
       recorded_endpoints = ListEtcdEndpoints(config, *records);
     } else {
       redeployed_endpoints = LoadConfiguredEndpoints(config_file);

@@ -85,6 +85,21 @@ class StartupTest : public testing::Test, protected TestCluster {
   }
 };
 
+TEST_F(StartupTest, NodeThatIsRevokedAfterAnyRequestOfItsStartEnds) {
+  RunTest([&] {
+    CommitChunks(kVoters, 3);
+    size_t admitted_count = 0;
+    for (;; ++admitted_count) {
+      GetMachine(0).CutPower();
+      GetSimulator().GetKeyValueStore().RevokeHost(GetMachine(0), admitted_count);
+      if (RestartNode(0).ok()) break;
+      ASSERT_FALSE(GetMachine(0).IsRunning()) << "after " << admitted_count << " requests";
+      ASSERT_THAT(GetMachine(0).GetExitReason(), HasSubstr("refusing to start: the certificate has been revoked"));
+    }
+    EXPECT_GT(admitted_count, 2);
+  });
+}
+
 TEST_F(StartupTest, DirectoryWithoutPositionRefusesAnEtcdThatLacksItsSegment) {
   RunTest([&] {
     auto backup = GetSimulator().GetKeyValueStore().TakeSnapshot();
