@@ -18,3 +18,7 @@ a second and held 2,000, and its one handshake thread was busy, so the members' 
 outlasted the deadline, so a node's next read added a connection while the member could skip none of the earlier ones. A handshake now ends at the deadline, as before the fix.
 `ReadStopsConnectingAtItsDeadline` fails without that.
 On the same machines, two more such starts had a writer after 56 and 45 s. A cluster that started alone on faster ones took 10 to 15 s.
+
+**Three searches for each node.** A starting node's registration, its poll of the revocations and its poll of the members' records each tried every member, on connections of their own.
+The two polls now wait for the first reply, and the registration's timeout doubles up to 8 s, so that a long queue of handshakes is not abandoned for good. With 60 nodes and four of nine
+members running, on a busy machine, those members held 297 connections instead of 772, and their supervisors took 0.13 cores instead of 0.24. The effect on a start of 600 is unmeasured.

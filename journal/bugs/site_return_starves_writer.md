@@ -28,3 +28,17 @@ Learners and log copies are not paced: commits may wait for them, and there are 
 
 **Test.** `SiteReturnStormTest`, with 60 nodes on one simulated core. In the worst second, handshakes of 1 and 4 ms take 19% and 34% of it. Before, they took 86% and all of
 it, with 1,050 to 1,100 connections instead of 470.
+
+## Five minutes at 750,000 row changes/s
+
+Each of 600 nodes then gets 11,750 records/s. Thirty real nodes with 40 copies each got that rate from 37,500 row changes/s, with 384 MiB of redo memory, on four busy cores. One verified run:
+
+| | Result |
+|---|---|
+| A surviving node after 300 s | 127 MiB of WAL, of the 256 MiB that it retains for peers, so the log lasts for ten minutes. 96 MiB resident |
+| The writer and a log node | 343 and 65 MiB resident, against 284 and 62 before. VDL advances with four copies, so neither holds the outage's redo |
+| The return | No copy lagged after 18 s, at the full rate. Each node fetched its 18 MiB of pages, which was cheaper than 6,000 chunks for each copy |
+| Commits | No refusal. The longest pause was 48 ms |
+
+A node with full segments would fetch 280 MB of deltas instead, or 15,000 requests of 16 chunks, which the throttles admit in at most a minute (calculated). A stall of 10 s during the outage
+holds about 0.5 GB above VDL, of the 1 GiB at which writes wait. One of 20 s reaches that limit.

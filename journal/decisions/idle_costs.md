@@ -29,6 +29,19 @@ A wake-up costs 50 to 75 µs on this virtual machine, mostly in cache misses, so
    minutes, so it hardly changes there.
 3. **A controller keeps its connections to etcd's members** for its health probes. Its handshakes fell from 24 to 9 ms of CPU a second.
 
+## etcd
+
+Each linearizable read costs a round of messages among the nine members, or about 5 ms of CPU in all. With 600 nodes there were 430 a second (calculated), and the members took 2.1 cores.
+
+| Reads a second | Before | After | Change |
+|---|---|---|---|
+| The nodes' polls of the revocations and of the members' records | 270 | At most 36 | `SharedReads`: a member answers a storage node from a read that began at most 0.5 s earlier |
+| Each supervisor's check that its leader has a majority | 36 | 0 | A commit since the last check shows the same. Regaining a leader still takes a read |
+| The nodes' checks of their registration, and the polls of servers, controllers and supervisors | 130 | 130 | |
+
+The members then took 1.2 cores on the idle machine, and 0.7 with 12 nodes; the two changes were not measured apart. Two threads for each member instead of one took 9% more.
+A serializable read would be cheaper still, but a member that is cut off would then hide a revocation without limit.
+
 ## Rejected, and open
 
 - Fixed gossip partners would reuse connections, but keep 40 open on each node, and find a missed tail no sooner.

@@ -96,14 +96,14 @@ actions are paced by completions.
 | Recovery | 2 s from the last progress, doubling; 60 s in all, doubling | Backoff | One fence for each node; 64 tail reads; gossip only where the tail is missing |
 | Elections, leadership rounds, replica streams, proxies | Fixed, for small messages | Backoff | One for each server |
 | A server's reads of etcd | 0.5 to 5 s, doubling | Its polling period | One at a time; large reads are hedged after 3 s |
-| A node's start | 2 s for each request | Backoff | One view for each node |
+| A node's start | 2 s for each request, doubling to 8 s | Backoff | One view for each node |
 | The controller's polls | 2 s, for a small reply | Its polling period; a quarter of the time waited | Two requests for each node |
 | The controller's updates | 3 s for 256 memberships | After reading etcd again | One transaction; 1,024 changes of extra voters; two moves for each node |
 | A joint membership | 30 s in all; reverting keeps the learners and their pages | Planned again | |
-| Gossip | 1 s for a comparison; 3 s from the last bytes | Backoff (was: no jitter) | 3 attempts for each site; 2 fetches for each peer; an eighth of a source's time |
+| Gossip | 1 s for a comparison; 3 s from the last bytes | Backoff (was: no jitter) | 3 attempts for each site, and with the log segment [a share of the time](../bugs/site_return_starves_writer.md); 2 fetches for each peer; an eighth of a source's time |
 | Page transfers | 3 s from the last bytes; pages are kept | With the next round | 2 copies, fewest sources first; 4 requests for each source |
 | Name lookups | None: late answers are kept | In the background | One for each name |
 | Logins | 10 s in all | The client's | 256 at a time |
 
 Exceptions that remain: an append stream measures progress by whole frames; repairs are not paced in the controller, only by
-each receiver's two transfers; a page read retries with a delay that has no jitter; and a starting node's timeout does not double.
+each receiver's two transfers; and a page read retries with a delay that has no jitter.
