@@ -18,6 +18,9 @@ namespace {
 // The sessions that these frames wake run, and their output may leave, before further ones wake. Otherwise all of a
 // link's sessions travel as one convoy, and the server, the proxy and the clients take turns instead of overlapping.
 constexpr size_t kFramesPerYield = 32;
+// The same for pipelined transactions. 32 of those run for over a millisecond, and each step of a durable commit's
+// reply would wait for such a turn.
+constexpr size_t kBytesPerYield = size_t{8} << 10;
 
 // Keeps the loop polling, because waking it would take longer than an urgent request does.
 void ExpectUrgentInput() {
@@ -54,25 +57,28 @@ absl::Status SessionLink::Run() {
 
 absl::Status SessionLink::ReceiveFrames() {
   std::array<SessionFrame, kFramesPerYield> storage;
-  for (size_t frame_count = 0;;) {
-    std::span<SessionFrame> frames = std::span(storage).subspan(frame_count);
-    const absl::Status receive_status = ReceiveFrameBatch(frames);
-    if (frames.size() > 1) PrefetchSessions(frames);
-    for (const SessionFrame& frame : frames) HEXAD_RETURN_IF_ERROR(HandleFrame(frame));
-    HEXAD_RETURN_IF_ERROR(receive_status);
-    frame_count = (frame_count + frames.size()) % kFramesPerYield;
-    if (frame_count == 0) Yield();
+  while (true) {
+    for (size_t frame_count = 0, byte_count = 0; frame_count < kFramesPerYield && byte_count < kBytesPerYield;) {
+      std::span<SessionFrame> frames = std::span(storage).subspan(frame_count);
+      const absl::Status receive_status = ReceiveFrameBatch(frames, byte_count);
+      if (frames.size() > 1) PrefetchSessions(frames);
+      for (const SessionFrame& frame : frames) HEXAD_RETURN_IF_ERROR(HandleFrame(frame));
+      HEXAD_RETURN_IF_ERROR(receive_status);
+      frame_count += frames.size();
+    }
+    Yield();
   }
 }
 
-absl::Status SessionLink::ReceiveFrameBatch(std::span<SessionFrame>& frames) {
+absl::Status SessionLink::ReceiveFrameBatch(std::span<SessionFrame>& frames, size_t& byte_count) {
   const std::span<SessionFrame> storage = std::exchange(frames, {});
   do {
     HEXAD_ASSIGN_OR_RETURN(const std::string_view bytes,
                            channel_.HasBufferedFrame() ? channel_.ReceiveFrame(kNoDeadline) : WaitForFrame());
     HEXAD_ASSIGN_OR_RETURN(storage[frames.size()], ParseSessionFrame(bytes));
     frames = storage.first(frames.size() + 1);
-  } while (frames.size() < storage.size() && channel_.HasBufferedFrame());
+    byte_count += bytes.size();
+  } while (frames.size() < storage.size() && byte_count < kBytesPerYield && channel_.HasBufferedFrame());
   return absl::OkStatus();
 }
 

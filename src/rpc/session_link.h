@@ -68,8 +68,9 @@ class SessionLink {
   friend class SessionStream;
 
   absl::Status ReceiveFrames();
-  // Waits for one frame, and adds those that are buffered, up to the size of `frames`.
-  absl::Status ReceiveFrameBatch(std::span<SessionFrame>& frames);
+  // Waits for one frame, and adds those that are buffered, until `frames` is full or `byte_count` calls for a yield.
+  // Shortens `frames` to those received, also after an error.
+  absl::Status ReceiveFrameBatch(std::span<SessionFrame>& frames, size_t& byte_count);
   void PrefetchSessions(std::span<const SessionFrame> frames) const;
   absl::StatusOr<std::string_view> WaitForFrame();
   absl::Status HandleFrame(const SessionFrame& frame);

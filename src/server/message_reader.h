@@ -24,7 +24,7 @@ class FieldReader {
     if (size > rest_.size()) [[unlikely]] {
       ThrowTruncated();
     }
-    const std::string_view bytes(rest_.data(), size);
+    const std::string_view bytes = rest_.substr(0, size);
     rest_.remove_prefix(size);
     return bytes;
   }
