@@ -2,3 +2,54 @@
 
 **Question.** At 600 nodes on separate machines, which machines compute, send, sync or wait, for the cached and for the large ledger, and how far is each from its limit?
 One machine cannot say, because its nodes, writer and load share the cores, and its network is free.
+
+**Method.** The layout of [the earlier runs](log_segment_on_separate_machines.md), at full size: 80 virtual machines, 600 data nodes, 13 million accounts, and 4,096 connections through two proxies.
+The kit's `sample` reads each machine's kernel counters and metrics every second, and `breakdown` ranks them. A phase's time is the upper bound of its histogram bucket, so it is up to a third too high.
+Each figure is one run of 8 to 12 s. The machines' hosts were overcommitted: *stolen* is the time for which a core was ready and its host ran something else. It varied from 1 to 57% within a minute.
+
+**The limit** is the floor, which does the whole job with opaque bytes on the same machines. For one commit it is two round trips of 2 ms and a sync of 1 ms: 5 ms.
+
+## Before (6249e1e)
+
+| | Hexad | Floor |
+|---|---|---|
+| Closed loop, row changes/s | 183,000, 226,000 and 336,000 | 409,000 and 775,000 |
+| The writer's cores in the second run: user; kernel; stolen; idle | 50%; 21%; 20%; 9% | |
+| Its threads, in cores running; waiting for a core | Sessions 3.2; 2.0. Log 0.52; 0.97. Data streams 0.30; 0.69. Distributor 0.25; 0.34. Tunnel 1.2; 3.6 | |
+| The median data machine; log machine | 74% idle, disk 14% busy; 51% idle, 29% stolen | |
+
+The writer was busy and everything else waited for it, so the work went into giving it less to do. The profile also showed that 4,096 disconnections stalled all threads with the TLB flushes of their
+stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,800/s with a p99 of 23 s, while the floor did 38,000: one site's machines had up to 57% stolen, and reads stayed on them.
+
+## With shared plans, batched descents, huge pages and log forwarding (3b6c6f8)
+
+| | Closed loop | 300,000 row changes/s offered |
+|---|---|---|
+| Hexad | 794,000/s. Three earlier runs, with 42%, 35% and 8% of the writer stolen: 354,000, 432,000 and 707,000 | Held |
+| The limit | 813,000 and 985,000, with 19% and 12% stolen | Held, with a p50 of 6.9 ms and a p99 of 12.8 |
+| A transaction: typical; slowest 1% | 52 ms; 103 | 13.8 ms; 47. An earlier run, with 22% stolen: 18.7; 170 |
+
+| Phase, in ms: half; 90%; 99% | Closed loop | 300,000/s |
+|---|---|---|
+| Waiting for its batch | 6; 12; 25 | 1.5; 3; 8 |
+| From the seal to the first log copy | 12; 16; 25 | 4; 8; 16 |
+| To the fourth, which commits | 25; 33; 49 | 8; 25; 49 |
+| To the last of six: the tail, for which no commit waits | 66; 98; 197 | 66; 131; 197 |
+| A log node's own write and sync, on the median node | 2; 6; 12 | 1; 3; 6 |
+| The same, on the slowest node | 8; 25; 33 | 12; 25; 131 |
+| From the quorum to the session | 2; 6; 12 | 0.1; 0.8; 3 |
+| Until every data segment has a quorum, in the background | 393; 393; 393 | 262; 393; 393 |
+
+| Machines in the closed loop: median (90th percentile) | Computing, user | Kernel, mostly sending | Stolen | Idle | Disk busy | Sent, MB/s |
+|---|---|---|---|---|---|---|
+| The writer | 60% | 23% | 1% | 17% | | 261 |
+| 9 log machines | 14% (17%) | 17% (21%) | 10% (32%) | 65% | 14% (37%) | 53 (116) |
+| 60 data machines | 6% (10%) | 13% (22%) | 4% (22%) | 74% | 11% (21%) | 0.5 (5.6) |
+| 5 replicas | 8% (26%) | 17% (23%) | 10% (25%) | 63% | | 0.8 (155) |
+| 3 with etcd | 12% (16%) | 16% | 6% (19%) | 66% | 13% | 1 |
+| 2 with the load and a proxy | 16% (19%) | 18% (20%) | 0% (2%) | 59% | | 47 |
+
+- **Why the last were last: a slower machine.** The slowest log node was the one with the most stolen time, 56% at 300,000/s. Its sync took 12 ms where the others' took 1. With forwarding, such a node also delays its site's second copy.
+- **The writer is no longer the limit on quiet machines.** It took 6.4 µs for each row change, against 11, and was 17% idle. The closed loop is then bound by latency: 4,096 transactions of ten rows in 52 ms.
+- The last two runs gave the session threads a time slice of 4 ms, so that the log's and the network's threads preempt them. The stolen time fell too, so that change's own gain is unknown.
+- Loading 12 million indexed entries with a cache of 32 MiB ran at 14,000 rows/s, and failed twice, so the large ledger was not measured. The session loops spent 54% of their time locating the same leaves again.
