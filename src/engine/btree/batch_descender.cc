@@ -57,8 +57,8 @@ inline BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view key) {
   constexpr size_t kWordBytes = sizeof(uint64_t);
   const size_t size = std::min(key.size(), kHeadBytes);
   if (size >= kWordBytes) {
-    return KeyHead{LoadOrderedWord(key.data())} << 64 | KeyHead{LoadOrderedWord(&key[size - kWordBytes])}
-                                                            << 8 * (kHeadBytes - size);
+    return KeyHead{LoadOrderedWord(&key.front())} << 64 | KeyHead{LoadOrderedWord(&key[size - kWordBytes])}
+                                                              << 8 * (kHeadBytes - size);
   }
   uint64_t word = 0;
   for (size_t index = 0; index < size; ++index) {
@@ -68,7 +68,8 @@ inline BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view key) {
 }
 
 BatchDescender::KeyHead BatchDescender::LoadPaddedHead(std::string_view key) {
-  const KeyHead head = KeyHead{LoadOrderedWord(key.data())} << 64 | LoadOrderedWord(key.data() + sizeof(uint64_t));
+  const char* const bytes = key.data();
+  const KeyHead head = KeyHead{LoadOrderedWord(bytes)} << 64 | LoadOrderedWord(bytes + sizeof(uint64_t));
   return head & kHeadMasks[std::min(key.size(), kHeadBytes)];
 }
 

@@ -1,5 +1,7 @@
 #include "engine/btree/tree_search.h"
 
+#include "engine/btree/key_order.h"
+
 namespace hexad::engine {
 
 using Outcome = NodeSearch::Outcome;
@@ -78,6 +80,16 @@ Frame& LatchNodeExclusive(BufferPool& pool, AtomicWrite& write, PageId root, std
       return *search.frame;
     }
     search.frame->UnlatchExclusive();
+  }
+}
+
+void FindNextCell(BufferPool& pool, LoopIndex loop, const LeafHint& previous, std::string_view key, LeafHint& result) {
+  if (!previous.position.is_match || !previous.IsValid()) return;
+  const SharedLatch leaf = pool.TryLatchShared(*previous.frame, previous.frame->GetPageId(), loop);
+  if (!leaf || !previous.IsValid() || IsPartialPage(leaf.GetPage())) return;
+  const auto index = static_cast<uint16_t>(previous.position.index + 1);
+  if (index < GetCellCount(leaf.GetPage()) && AreKeysEqual(GetKey(leaf.GetPage(), index), key)) {
+    result.SetLeaf(leaf, {index, true});
   }
 }
 

@@ -84,4 +84,7 @@ struct LeafHint {
   CellPosition position;
 };
 
+// Sets `result` if `key` is in the cell that follows the one of `previous`, a hint of the same tree. Never suspends.
+void FindNextCell(BufferPool& pool, LoopIndex loop, const LeafHint& previous, std::string_view key, LeafHint& result);
+
 }  // namespace hexad::engine

@@ -181,6 +181,8 @@ class SessionTransaction final : public Transaction {
   void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
   // May suspend, before the transaction's first row lock.
   void TakePrefetchedHint(WriteSet::Row& row);
+  // Saves the descents of a statement that locks the rows of a scan.
+  void TakeNeighborHint(WriteSet::Row& row);
   // Takes no lock, and sets the row's hint. Only false is certain: the row is absent from the latest committed state.
   bool MayBeCommitted(WriteSet::Row& row);
   // Locks the row, latches its leaf in the latest committed state, and sets its hint.

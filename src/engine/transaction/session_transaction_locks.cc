@@ -285,6 +285,17 @@ void SessionTransaction::TakePrefetchedHint(WriteSet::Row& row) {
     }
   }
   if (row.hint.frame == nullptr) row.hint = prefetcher_.TakeHint(row.tree, row.key, row.hash);
+  if (row.hint.frame == nullptr) TakeNeighborHint(row);
+}
+
+void SessionTransaction::TakeNeighborHint(WriteSet::Row& row) {
+  // The entries of a row's indexes come between it and the next row.
+  constexpr ptrdiff_t kMaxDistance = 8;
+  const ptrdiff_t max_distance = std::min(kMaxDistance, &row - write_set_.GetRows().data());
+  for (ptrdiff_t distance = 1; distance <= max_distance; ++distance) {
+    const WriteSet::Row& previous = *(&row - distance);
+    if (previous.tree == row.tree) return FindNextCell(engine_.pool, context_.loop, previous.hint, row.key, row.hint);
+  }
 }
 
 bool SessionTransaction::MayBeCommitted(WriteSet::Row& row) {
