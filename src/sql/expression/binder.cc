@@ -55,6 +55,7 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
   if (const Table* table = catalog_->FindTable(catalog_->key)) return *table;
   if (const auto view = catalog_->sequence_views.find(catalog_->key); view != catalog_->sequence_views.end()) {
     context_.catalog.RecordDependencyOnAllObjects();
+    sequence_catalogs_.push_back(catalog_);
     return view->second;
   }
   if (catalog_->HasRelation(catalog_->key))

@@ -42,6 +42,8 @@ class Binder {
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
   // The part of the catalog that owns the table that was resolved last. Null if none was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  // The parts that own the sequences which were resolved as tables.
+  std::vector<std::shared_ptr<const Catalog>> TakeSequenceCatalogs() { return std::move(sequence_catalogs_); }
   // As inferred so far.
   [[nodiscard]] const std::vector<TypeId>& GetParameterTypes() const { return *parameter_types_; }
   [[nodiscard]] size_t GetNodeCount() const { return node_count_; }
@@ -169,6 +171,7 @@ class Binder {
   ExecutionContext& context_;
   std::vector<TypeId>* parameter_types_;
   std::shared_ptr<const Catalog> catalog_;
+  std::vector<std::shared_ptr<const Catalog>> sequence_catalogs_;
   TableResolver table_resolver_;
   // Null unless the statement may have subqueries.
   QueryBinder* query_binder_ = nullptr;

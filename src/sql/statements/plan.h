@@ -118,6 +118,8 @@ class Plan {
   std::shared_ptr<const Catalog> catalog;
   // Replaces `table` and `catalog` in a plan of sql/executor.
   std::vector<TableUse> table_uses;
+  // Own the sequences that it reads as tables, which no lock keeps from changing during an execution.
+  std::vector<std::shared_ptr<const Catalog>> sequence_catalogs;
   // Checked before each execution, so that they do not depend on the role that planned.
   std::vector<PrivilegeRequirement> requirements;
   // What else the names in the statement depend on, for the session that made the plan.

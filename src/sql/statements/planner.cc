@@ -215,6 +215,7 @@ std::unique_ptr<Plan> PlanStatement(const SessionState& session, const ParsedSta
   std::unique_ptr<Plan> plan = DispatchStatement(session, binder);
   plan->catalog_stamp = session.context.catalog.TakeStamp();
   plan->catalog = binder.GetCatalog();
+  plan->sequence_catalogs = binder.TakeSequenceCatalogs();
   plan->requirements = binder.TakeRequirements();
   const size_t column_count = plan->table == nullptr ? 0 : plan->table->columns.size();
   plan->memory_bytes += kPlanBytes + kBytesPerNode * (binder.GetNodeCount() + column_count);

@@ -231,6 +231,26 @@ TEST(SequenceTest, OpenTransactionsDrawWithoutWaitingButDelayAChange) {
   });
 }
 
+TEST(SequenceTest, PortalKeepsTheDefinitionsOfItsSequences) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    TestClient other_client(server);
+    CreateNumberedTable(client, 3);
+    client.Query("CREATE SEQUENCE low START 10; CREATE SEQUENCE high START 20");
+    client.Query("BEGIN");
+    const auto statement = client.Prepare(
+        "SELECT CASE WHEN id > 1 THEN (SELECT last_value FROM low) END, (SELECT last_value FROM high) FROM t "
+        "WHERE id >= $1");
+    const auto portal = client.Bind(statement, {int64_t{1}}, /*is_named=*/true);
+    EXPECT_EQ(client.Execute(*portal, 1), "NULL,20...");
+    // The session and the cache drop the old version, and new definitions reuse its memory.
+    other_client.Query("CREATE SEQUENCE other START 30");
+    EXPECT_EQ(client.Query("SELECT last_value FROM other"), "30");
+    EXPECT_EQ(other_client.Query("SELECT last_value FROM high"), "20");
+    EXPECT_EQ(client.Execute(*portal), "10,20;10,20");
+  });
+}
+
 TEST(AdvisoryLockTest, WaitsAreCountedDetectedAndEndedWithTheSession) {
   RunWithServer([](TestServer& server) {
     auto first = std::make_unique<TestClient>(server);
