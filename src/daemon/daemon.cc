@@ -23,6 +23,7 @@
 #include "runtime/fiber_stack.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/machine.h"
+#include "runtime/host/memory_holder.h"
 #include "runtime/host/sockets.h"
 #include "runtime/http.h"
 #include "server/server.h"
@@ -287,6 +288,7 @@ void RunDaemon(ProcessKind kind, const ProcessDirectory& directory) {
   ThrowIfError(ConfigureLogging(process->log_level), "configure logging");
   CheckHostIsReachable(config, *process);
   if (kind == ProcessKind::kEtcd) RunEtcdMember(directory, config, *process);
+  if (kind == ProcessKind::kServer) StartMemoryHolder();
 
   Daemon daemon(directory, config, *process);
   if (kind == ProcessKind::kStorage) RunStorageNode(daemon, directory, *process);

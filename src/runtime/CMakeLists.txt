@@ -23,6 +23,7 @@ hexad_add_library(runtime
     system_environment.cc
     host/files.cc
     host/machine.cc
+    host/memory_holder.cc
     host/progress.cc
     host/sockets.cc
     host/subprocess.cc

@@ -10,6 +10,7 @@ hexad_add_test(runtime_test
     fiber_test.cc
     http_test.cc
     log_sink_test.cc
+    memory_holder_test.cc
     metrics_test.cc
     network_test.cc
     process_test.cc
