@@ -23,7 +23,23 @@ These threads waited for a core twice as long as they ran.
 - A lag of 20 ms counts only while commits pause. Most short lags are the subscriber's own disk.
 - A forwarded batch can overtake the writer's last ones. The hole would end the chunk streams of a hundred data nodes, so the subscriber waits for the earlier batches.
 
-**Cost.** A quorum is in effect two of three sites, instead of any four of six nodes. With a site down, a stalled source pauses commits for 20 to 50 ms (`LogForwardingTest`).
+### The first version had a long tail
+
+It kept the spare idle, and the source was one of the two fed nodes. On separate machines it sent 232 bytes for each row change, and with the sessions' gains reached 794,000/s.
+But at 300,000/s the first acknowledgement took 4, 8 and 16 ms at p50, p90 and p99, and the fourth 8, 25 and 49. One of the nine machines had lost 55% of its time to its host.
+The quorum had become two whole sites of three, so one slow node left no slack. The changes:
+
+| Cause | Change |
+|---|---|
+| A site needed both of its fed nodes | The spare subscribes too. That costs the writer no bytes, only its acknowledgements |
+| A slow source delays its site | It is replaced. Its subscribers' lags include its own, so it is compared with the other sites' sources |
+| The source also sent 48 MB/s to data nodes, in bursts | The spare is the first source |
+| Eight unanswered frames were 16 ms of log, so the source's disk delayed its subscribers | 32 for log nodes |
+| At 794,000/s a batch was sealed every 8 ms, a third of the latency, and held 380 kB. Each of seven stages stores a batch whole, which made the latency 25 ms | The interval grows only until a batch has 192 KiB of records |
+
+Replacing a slow *distributor* by the spare was rejected: a hundred data nodes would subscribe again, and the quorum no longer needs it.
+
+**Cost.** With a site down, a stalled source pauses commits for 20 to 50 ms (`LogForwardingTest`).
 
 ## Deferred chunks
 
@@ -36,4 +52,25 @@ the saving is lost while a stalled node holds VDL. Disconnected nodes get no chu
 The 600 streams' heartbeats each had their own phase, so relays could not combine them: 3,000 packets a second each way. They now follow their relay group's phase.
 So do the distributors' frames, whose acknowledgements then share packets.
 
+## Time slices
+
 The log's loops ask for the kernel's shortest time slice. That [did nothing](session_loops.md#tried-with-no-gain) on a machine with idle cores, and is meant for a full one.
+Session loops ask for 4 ms, just above the default, so that every other thread preempts them when it wakes, the network's included. Toggled on the running writer
+at 300,000/s, p99 fell from 170 to 47 ms, and the tunnel's time in run queues from 1.7 to 0.7 cores. But the host's steal also fell from 22% to 7% between the two, so the gain is not isolated.
+
+## On one machine
+
+An idle virtual machine with 32 cores, 12 data nodes on one disk, 500,000 row changes/s, three alternating clusters of each kind, with the first version of forwarding.
+
+| The writer's µs for each row change | Without forwarding | With it |
+|---|---|---|
+| The log's loops, which include loopback's delivery | 1.43, 1.43, 1.52 | 1.01, 1.15, 1.16 |
+| The distributor; it took 0.65 on separate machines before its chunks were deferred | 0.00 | 0.00 |
+| p50, ms | 4.2, 4.1, 4.8 | 7.8, 4.1, 4.2 |
+| p99, ms | 9.6, 10.2, 13.2 | 32, 9.9, 9.4 |
+
+## What remains
+
+At 794,000/s on separate machines, in µs for each row change: the log's loops 0.60, the data streams 0.25, the replica's stream 0.10, and the tunnel with its kernel workers 1.75, clients' traffic included.
+So the aim of 1.5 µs for all of it is met by the writer's own threads (0.95), and **missed** with the tunnel (2.7). The tunnel took as much at 300,000/s as at 794,000, with 11,000 packets a
+second sent in both. So its cost now follows the packets, and the next gain is fewer acknowledgements, not fewer bytes.

@@ -5,6 +5,7 @@
 #include "rpc/session_stream.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
+#include "runtime/system/time_slice.h"
 
 namespace hexad::server {
 
@@ -28,6 +29,8 @@ absl::Status Frontend::Start() {
     SessionLoop& added =
         session_loops_.emplace_back(environment_.CreateEventLoop(fmt::format("session-{}", i)), context_.engine);
     loops.push_back(&added.loop);
+    // Commits and reads wait for threads that run only briefly.
+    if (environment_.CanSpin()) added.loop.Post(RequestLongTimeSlice);
     Spawn(added.loop, [this, &added] { CloseDisconnectedSessionsForever(added); });
   }
   login_loop_ = &environment_.CreateEventLoop("login");

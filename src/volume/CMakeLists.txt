@@ -53,6 +53,7 @@ hexad_add_library(volume
     writer/read_point.cc
     writer/redo_buffer.cc
     writer/relay_group.cc
+    writer/source_selector.cc
     writer/write_admission.cc
   PROTOS replica/log_service.proto
   LIBRARIES hexad_metadata)

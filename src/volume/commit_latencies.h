@@ -14,8 +14,8 @@ struct CommitLatencies {
   // may wait for many sessions.
   LatencyHistogram release;
 
-  // The rest only with the log segment. From the seal to the acknowledgement of the first primary log node, and to
-  // that of the last.
+  // The rest only with the log segment. From the seal to the acknowledgement of the first log node, and to that of
+  // the last primary.
   LatencyHistogram first_acknowledgement;
   LatencyHistogram last_acknowledgement;
   // These count distribution batches instead, from the append of the first record to the readable LSN, and to VDL.

@@ -9,4 +9,8 @@ namespace hexad {
 // journal/decisions/wal_latency.md.
 void RequestShortTimeSlice();
 
+// Asks for a slice above the default one, so that any other thread which wakes preempts the calling one at once. Its
+// share of the CPU is unchanged. See journal/decisions/log_forwarding.md.
+void RequestLongTimeSlice();
+
 }  // namespace hexad

@@ -63,10 +63,10 @@ absl::Status ChunkSubscription::ReceiveFrames() {
     wal.WaitForBufferSpace();
     HEXAD_ASSIGN_OR_RETURN(const std::string_view payload, channel_->ReceiveFrame(kNoDeadline));
     HEXAD_ASSIGN_OR_RETURN(const ChunkFrame frame, ParseChunkFrame(payload));
-    // Forwarded batches can overtake the last ones that the writer sends itself. A hole would start gossip, and end the
-    // streams of this node's own subscribers.
+    // Forwarded batches can overtake the last ones that the writer sends itself. A hole would end the streams of this
+    // node's own subscribers. A spare has none, and gets nothing from the writer.
     LogForwarder& forwarder = distributor_.GetForwarder();
-    if (!IsBugInjected("forwarded_batch_overtakes") &&
+    if (distributor_.HasSubscribers() && !IsBugInjected("forwarded_batch_overtakes") &&
         !forwarder.WaitForPredecessors(frame.chunks, GetTime() + store_.GetOptions().fetch_timeout)) {
       return absl::DeadlineExceededError("the log batches before the forwarded ones did not arrive");
     }

@@ -27,6 +27,7 @@ class LogDistributor {
   void AddHandlers(RpcServer& server);
   // It serves the subscribers that are log nodes.
   [[nodiscard]] LogForwarder& GetForwarder() { return forwarder_; }
+  [[nodiscard]] bool HasSubscribers() const { return stream_count_ > 0; }
   // Both pass on what the writer of the node's epoch has sent. The first ignores `chunks` while nobody subscribes.
   void AddLogBatches(std::string_view chunks);
   void ReleaseBatches(Lsn released_lsn);

@@ -16,6 +16,8 @@ namespace {
 
 // Further chunks wait in the queue and share a frame, so a slower node gets fewer and larger frames.
 constexpr size_t kMaxUnansweredFrameCount = 8;
+// A log node forwards a frame before its sync, so its subscribers should not wait for its disk.
+constexpr size_t kMaxUnansweredLogFrameCount = 32;
 constexpr size_t kTargetFrameBytes = size_t{1} << 20;
 // A direct connection tries to return to the relay after this many silence timeouts.
 constexpr int kRelayRetryTimeoutCount = 2;
@@ -46,6 +48,7 @@ AppendStream::AppendStream(Network& network, EventLoop& loop, const Node& node, 
       connection_attempts_(connection_attempts),
       relay_group_(relay_group),
       owner_(owner),
+      max_unanswered_frame_count_(node.IsLogNode() ? kMaxUnansweredLogFrameCount : kMaxUnansweredFrameCount),
       silent_since_(silent_since) {
   *request_.mutable_volume_epoch() = volume_epoch;
   Spawn(loop, [this] { Run(); });
@@ -269,7 +272,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
   if (reply_.subscription_id() != 0) UpdateSubscriptionReport();
   if (reply_.frame_count() > answered_frame_count_) {
     answered_frame_time_ = send_times_[reply_.frame_count() - answered_frame_count_ - 1];
-    if (send_times_.size() >= kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
+    if (send_times_.size() >= max_unanswered_frame_count_) sender_wakeup_.NotifyOne();
     for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
     last_answer_time_ = GetTime();
     if (answered_frame_count_ >= first_redo_frame_number_ && std::exchange(has_timed_out_, false)) MarkReachable();
@@ -299,7 +302,7 @@ void AppendStream::SendFrames(Channel& channel) {
   QueueTargetsFrame(channel);
   while (is_connected_) {
     if (is_stopped_) return channel.Close();
-    if (send_times_.size() >= kMaxUnansweredFrameCount) {
+    if (send_times_.size() >= max_unanswered_frame_count_) {
       sender_wakeup_.Wait();
       continue;
     }

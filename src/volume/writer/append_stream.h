@@ -139,6 +139,7 @@ class AppendStream {
   Semaphore& connection_attempts_;
   RelayGroup& relay_group_;
   Owner& owner_;
+  const size_t max_unanswered_frame_count_;
 
   Channel* direct_channel_ = nullptr;
   // Open, and about to replace `direct_channel_`.

@@ -13,6 +13,9 @@ namespace {
 // little, and where the latency comes from a queue of packets they would lengthen it.
 constexpr int kMinBatchCountForPacing = 3;
 constexpr Duration kMaxSustainedLatency = 30ms;
+// A log batch of this size fills its packets. Each hop stores it whole, so a larger one has a longer latency, which
+// would lengthen the interval again. See journal/decisions/log_forwarding.md.
+constexpr int64_t kFullLogBatchBytes = 192 << 10;
 
 // The limits of a latency-bound load, over each period. Above this latency, wake-ups are a small part of a commit.
 constexpr Duration kLoadPeriod = 50ms;
@@ -35,7 +38,8 @@ Duration BatchPacer::WaitForWindow(size_t message_count) {
     const Duration max_interval =
         rounds_.size() < kMinBatchCountForPacing
             ? options_.max_batch_interval
-            : std::max(options_.max_batch_interval, sustained_latency_ / kMinBatchCountForPacing);
+            : std::max(options_.max_batch_interval,
+                       std::min(sustained_latency_ / kMinBatchCountForPacing, fill_duration_));
     const int batch_count = options_.batches_per_round_trip * (IsLatencyBound() ? kBoundBatchCountFactor : 1);
     return std::max(min_interval, std::min(smoothed_latency_ / batch_count, max_interval));
   }
@@ -49,6 +53,10 @@ void BatchPacer::AddBatch(const Batch& batch, uint64_t round) {
   const std::unique_lock lock = LockWithSpinning(mutex_);
   rounds_.push_back(round);
   sealed_bytes_ += batch.record_bytes;
+  if (!uses_log_segment_) return;
+  const Duration interval =
+      std::min(batch.seal_time - std::exchange(seal_time_, batch.seal_time), kMaxSustainedLatency);
+  fill_duration_ = interval * kFullLogBatchBytes / std::max<int64_t>(static_cast<int64_t>(batch.record_bytes), 1);
 }
 
 uint64_t BatchPacer::CompleteBatch(const Batch& batch) {

@@ -15,7 +15,8 @@ namespace hexad::volume {
 // Decides when the next batch is sealed, from those that wait for their commit quorums. Thread-safe.
 class BatchPacer {
  public:
-  explicit BatchPacer(const VolumeOptions& options) : options_(options) {}
+  BatchPacer(const VolumeOptions& options, bool uses_log_segment)
+      : options_(options), uses_log_segment_(uses_log_segment) {}
 
   // Suspends while the window is full. Returns the least time between a batch that took `message_count` messages and
   // the next.
@@ -47,10 +48,14 @@ class BatchPacer {
   void ClassifyLoad(const Batch& batch, TimePoint now);
 
   const VolumeOptions& options_;
+  const bool uses_log_segment_;
   std::mutex mutex_;
   // Of each incomplete batch.
   std::deque<uint64_t> rounds_;
   uint64_t sealed_bytes_ = 0;
+  TimePoint seal_time_;
+  // How long a log batch takes to fill, at the rate of the last one.
+  Duration fill_duration_ = Duration::max();
   // Also read without the lock.
   std::atomic<uint64_t> complete_bytes_ = 0;
   ConditionVariable window_opened_;

@@ -16,6 +16,8 @@ constexpr int kLongPauseDelayCount = 5;
 // Forwarding ends this many `spare_duration` after the rate has fallen.
 constexpr int kForwardingDurationCount = 3;
 
+Lsn GetEnd(const BatchPointer& batch) { return batch->end; }
+
 }  // namespace
 
 LogReplicator::LogReplicator(const Context& context, EventLoop& loop, Lsn log_end_lsn,
@@ -95,9 +97,8 @@ void LogReplicator::HandleAcknowledgement() {
   Lsn min_scl = Lsn::GetMax();
   Lsn max_scl;
   for (const Member& member : members_) {
-    if (!member.is_primary) continue;
     const Lsn scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node);
-    min_scl = std::min(min_scl, scl);
+    if (member.is_primary) min_scl = std::min(min_scl, scl);
     max_scl = std::max(max_scl, scl);
   }
   CommitLatencies& latencies = context_.state.commit_latencies;
@@ -128,6 +129,7 @@ void LogReplicator::RunSelection() {
     if (std::exchange(oldest_pending_lsn_, oldest_lsn) != oldest_lsn) oldest_pending_time_ = now;
     const Duration pause = is_idle ? 0ns : now - oldest_pending_time_;
     SelectFedMembers(now, pause);
+    SelectSources(now);
     SelectDirectMembers(now, pause);
     lock.unlock();
     selection_due_.Wait(now + (is_idle ? options.heartbeat_period : options.spare_delay / kProgressCheckCount));
@@ -136,19 +138,19 @@ void LogReplicator::RunSelection() {
 
 bool LogReplicator::SelectPrimaries() {
   const MemberSet usable_voters = route_->rule.GetVoters() & ~tracker_.GetUnusableMembers(kLogSegment);
-  const auto is_eligible = [&](size_t index) {
-    return (usable_voters & GetMemberBit(index)) != 0 &&
-           members_[index].stream->GetHealth().silent_since == kNoDeadline;
-  };
   const auto count_primaries = [&](const Member& member) {
     return std::ranges::count_if(
         members_, [&](const Member& other) { return other.is_primary && other.node->site == member.node->site; });
   };
   // A primary stays one for as long as it can, because a change resends the log from VDL on.
-  for (size_t index = 0; index < members_.size(); ++index) members_[index].is_primary &= is_eligible(index);
   for (size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
-    if (is_eligible(index) && count_primaries(member) < kMaxVotesPerSite) member.is_primary = true;
+    member.is_eligible =
+        (usable_voters & GetMemberBit(index)) != 0 && member.stream->GetHealth().silent_since == kNoDeadline;
+    member.is_primary &= member.is_eligible;
+  }
+  for (Member& member : members_) {
+    if (member.is_eligible && count_primaries(member) < kMaxVotesPerSite) member.is_primary = true;
   }
   return std::ranges::all_of(members_, count_primaries);
 }
@@ -205,31 +207,34 @@ bool LogReplicator::MeasureRate(TimePoint now) {
   return options.uses_distributors && now < forwarding_end_time_;
 }
 
-const LogReplicator::Member* LogReplicator::SelectSource(const std::string& site) {
-  Member* source = nullptr;
-  for (Member& member : members_) {
-    member.is_source &= member.is_primary;
-    if (member.is_primary && member.node->site == site && (source == nullptr || member.is_source)) source = &member;
+void LogReplicator::SelectSources(TimePoint now) {
+  const bool should_forward = MeasureRate(now);
+  absl::InlinedVector<SourceSelector::Candidate, 9> candidates;
+  for (const Member& member : members_) {
+    if (!should_forward || !member.is_eligible || !member.stream->IsConnected()) continue;
+    const auto missing =
+        std::ranges::upper_bound(retained_batches_, tracker_.GetAcknowledgedLsn(kLogSegment, *member.node), {}, GetEnd);
+    candidates.push_back(
+        {member.node, member.is_primary, missing == retained_batches_.end() ? 0ns : now - (*missing)->append_time});
   }
-  if (source != nullptr) source->is_source = true;
-  return source;
+  sources_.Update(now, candidates);
 }
 
+// A spare subscribes too, which costs the writer nothing. The quorum then needs only a site's two fastest nodes.
 void LogReplicator::SelectDirectMembers(TimePoint now, Duration pause) {
   const VolumeOptions& options = context_.state.options;
-  const bool should_forward = MeasureRate(now);
   for (Member& member : members_) {
-    const bool can_subscribe = should_forward && member.is_fed && member.stream->IsConnected();
-    const Member* source = can_subscribe ? SelectSource(member.node->site) : nullptr;
+    const bool can_subscribe = (member.is_fed || member.is_eligible) && member.stream->IsConnected();
+    const Node* source = can_subscribe ? sources_.GetSource(member.node->site) : nullptr;
     const bool is_forwarded =
         member.forwarded_feed.Update({.now = now,
-                                      .source = source == nullptr || source == &member ? nullptr : source->node,
+                                      .source = source == member.node ? nullptr : source,
                                       .scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node),
                                       .highest_scl = first_acknowledged_lsn_,
                                       .is_paused = pause >= options.spare_delay,
                                       .is_suspect = pause >= kLongPauseDelayCount * options.spare_delay},
                                      options, *member.stream);
-    const bool is_direct = member.is_fed && !is_forwarded;
+    const bool is_direct = source == member.node || (member.is_fed && !is_forwarded);
     if (std::exchange(member.is_direct, is_direct) == is_direct) continue;
     if (is_forwarded) RecordProbe("volume.log_forwarding_started");
     member.stream->GetLoop().Post([stream = member.stream] { stream->Resend(); });
@@ -249,10 +254,9 @@ std::optional<Lsn> LogReplicator::CollectMissingChunks(const Node& node, Lsn /*a
   if (member == members_.end() || !member->is_direct) return std::nullopt;
   DropDistributedBatches();
   const Batch* oldest_pending = tracker_.GetOldestBatch();
-  const auto get_end = [](const BatchPointer& batch) { return batch->end; };
-  auto first = std::ranges::upper_bound(retained_batches_, tracker_.GetAcknowledgedLsn(kLogSegment, node), {}, get_end);
+  auto first = std::ranges::upper_bound(retained_batches_, tracker_.GetAcknowledgedLsn(kLogSegment, node), {}, GetEnd);
   const auto first_pending = std::ranges::lower_bound(
-      first, retained_batches_.end(), oldest_pending == nullptr ? Lsn::GetMax() : oldest_pending->end, {}, get_end);
+      first, retained_batches_.end(), oldest_pending == nullptr ? Lsn::GetMax() : oldest_pending->end, {}, GetEnd);
   size_t complete_bytes = 0;
   for (auto batch = first; batch != first_pending; ++batch) {
     complete_bytes += (*batch)->chunks.front().size;

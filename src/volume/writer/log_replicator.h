@@ -6,12 +6,13 @@
 
 #include "volume/writer/chunk_replicator.h"
 #include "volume/writer/forwarded_feed.h"
+#include "volume/writer/source_selector.h"
 
 namespace hexad::volume {
 
 // Sends log batches to two voters in each site. The third, the spare, gets only VDL, until a site is down, or commits
 // pause while a voter of its site lags. That decision needs neither etcd nor a controller. Under load, one
-// voter of each site forwards the batches to the others.
+// voter of each site forwards the batches to the other two.
 class LogReplicator final : public ChunkReplicator {
  public:
   // SendBatch runs on `loop`. `kept_batches` are those above VDL, up to `log_end_lsn`.
@@ -31,10 +32,11 @@ class LogReplicator final : public ChunkReplicator {
     AppendStream* stream;
     // One of the two voters of its site that always get the log.
     bool is_primary = false;
-    // The primary of its site that the others subscribe to.
-    bool is_source = false;
-    // It gets the log, and does so from the writer.
+    // A usable voter that answers.
+    bool is_eligible = false;
+    // It must get the log, from the writer if not by forwarding.
     bool is_fed = false;
+    // The writer sends it the log.
     bool is_direct = false;
     ForwardedFeed forwarded_feed;
     // Another member of its site had acknowledged this LSN at this time.
@@ -55,8 +57,7 @@ class LogReplicator final : public ChunkReplicator {
   void SelectFedMembers(TimePoint now, Duration pause);
   // Returns true if the log's rate calls for forwarding.
   bool MeasureRate(TimePoint now);
-  // Elects one if need be. Null if the site has no primary.
-  const Member* SelectSource(const std::string& site);
+  void SelectSources(TimePoint now);
   void SelectDirectMembers(TimePoint now, Duration pause);
   void DropDistributedBatches();
   EventLoop& SelectLoop(const Node& node);
@@ -85,8 +86,9 @@ class LogReplicator final : public ChunkReplicator {
   // The bytes of the batches since `rate_start_time_`.
   size_t rate_bytes_ = 0;
   TimePoint rate_start_time_;
+  SourceSelector sources_{context_.state.options.spare_duration};
   TimePoint forwarding_end_time_ = TimePoint::min();
-  // The highest SCL that any primary has had, and that all have had.
+  // The highest SCL that any member has had, and that all primaries have had.
   Lsn first_acknowledged_lsn_;
   Lsn last_acknowledged_lsn_;
 };

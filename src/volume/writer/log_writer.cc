@@ -24,7 +24,7 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
                .handle_fence = callbacks_.handle_fence},
       buffer_(state.environment.GetClock(), GetOpenedLsn(log.volume_epoch), state.options.max_batch_bytes,
               /*announces_splits=*/UsesLogSegment(log.volume_epoch), &state.commit_latencies.batch),
-      pacer_(state.options),
+      pacer_(state.options, UsesLogSegment(log.volume_epoch)),
       admission_(state.options, buffer_, UsesLogSegment(log.volume_epoch)),
       distributor_(UsesLogSegment(log.volume_epoch) ? std::make_unique<Distributor>(context_, admission_) : nullptr),
       data_(context_, IsBugInjected("data_target_is_pgcl") && distributor_ ? log.start_segment_lsns : log.segment_lsns,

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <ranges>
 
 #include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
@@ -244,12 +245,22 @@ class LogForwardingTest : public LogDistributionTest {
     return longest_duration;
   }
 
-  // The first voter of a site is its source, and the second subscribes.
-  Machine& GetSubscriber(const std::string& site) {
+  // At first it is the site's spare, which is its last voter.
+  Machine& GetSource(const std::string& site) {
     const pb::Membership membership = ListUsedMemberships(scenario_->ReadVolume()).back();
-    const auto source = std::ranges::find(membership.voters(), site, &pb::Copy::site);
-    return scenario_->GetMachine(
-        std::ranges::find(std::next(source), membership.voters().end(), site, &pb::Copy::site)->node());
+    const auto voters = membership.voters() | std::views::reverse;
+    return scenario_->GetMachine(std::ranges::find(voters, site, &pb::Copy::site)->node());
+  }
+
+  // Pauses `machine` for 15 ms in every 20 ms.
+  void SlowDown(Machine& machine) {
+    Spawn([&machine] {
+      for (;; Sleep(5ms)) {
+        machine.Pause();
+        Sleep(15ms);
+        machine.Resume();
+      }
+    });
   }
 };
 
@@ -268,7 +279,7 @@ TEST_P(LogForwardingTest, EndsWithTheLoad) {
 
 TEST_P(LogForwardingTest, SourceIsKilled) {
   RunForwardingTest([&] {
-    GetDistributor("b").Kill();
+    GetSource("b").Kill();
     EXPECT_LT(MeasureLongestCommit(5s), 20ms);
     EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount);
   });
@@ -279,9 +290,28 @@ TEST_P(LogForwardingTest, SourceStallsInASiteOutage) {
     Scenario::CutPower(scenario_->ListNodesInSite("c"));
     EXPECT_LT(MeasureLongestCommit(4s), 20ms);
     EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount - 1);
-    GetDistributor("b").Pause();
+    GetSource("b").Pause();
     EXPECT_LT(MeasureLongestCommit(3s), 50ms);
-    GetDistributor("b").Resume();
+    GetSource("b").Resume();
+  });
+}
+
+TEST_P(LogForwardingTest, SlowSubscriberDelaysNoCommitInASiteOutage) {
+  RunForwardingTest([&] {
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    RunCommits(1s);
+    SlowDown(GetDistributor("b"));
+    EXPECT_LT(MeasureLongestCommit(2s), 10ms);
+  });
+}
+
+TEST_P(LogForwardingTest, SlowSourceIsReplaced) {
+  RunForwardingTest([&] {
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    SlowDown(GetSource("b"));
+    RunCommits(4s);
+    EXPECT_LT(MeasureLongestCommit(2s), 10ms);
+    EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount - 1);
   });
 }
 
@@ -300,8 +330,8 @@ TEST_P(LogForwardingTest, ForwardedBatchWaitsForTheWritersEarlierOnes) {
   configuration_.storage.fetch_timeout = 3s;
   configuration_.volume.max_queue_bytes = size_t{1} << 20;
   RunForwardingTest([&] {
-    const Machines source = {&GetDistributor("b")};
-    const Machines subscriber = {&GetSubscriber("b")};
+    const Machines source = {&GetSource("b")};
+    const Machines subscriber = {&GetDistributor("b")};
     Sleep(4s);
     // The subscription connects only with the second SYN, one second later.
     scenario_->SetLinksBlocked(source, subscriber, true);

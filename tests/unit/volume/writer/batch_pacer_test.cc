@@ -12,6 +12,7 @@ struct Load {
   Duration latency = 2ms;
   uint64_t records_per_batch = 20;
   size_t bytes_per_batch = 2000;
+  size_t pending_batch_count = 1;
 };
 
 class BatchPacerTest : public testing::Test {
@@ -22,8 +23,11 @@ class BatchPacerTest : public testing::Test {
         batch_.end = batch_.end + load.records_per_batch;
         batch_.append_time = GetTime() - load.latency;
         batch_.record_bytes = load.bytes_per_batch;
+        batch_.seal_time = GetTime();
         pacer_.AddBatch(batch_, /*round=*/1);
         interval_ = pacer_.WaitForWindow(/*message_count=*/6);
+        if (++pending_count_ < load.pending_batch_count) continue;
+        --pending_count_;
         pacer_.CompleteBatch(batch_);
       }
     });
@@ -31,8 +35,9 @@ class BatchPacerTest : public testing::Test {
 
   simulation::Simulator simulator_;
   const VolumeOptions options_;
-  BatchPacer pacer_{options_};
+  BatchPacer pacer_{options_, /*uses_log_segment=*/true};
   Batch batch_;
+  size_t pending_count_ = 0;
   // While the last batch was in flight.
   Duration interval_{};
 };
@@ -53,6 +58,15 @@ TEST_F(BatchPacerTest, RareSlowOrLargeBatchesAreNotLatencyBound) {
     RunLoad(load);
     EXPECT_FALSE(pacer_.IsLatencyBound());
   }
+}
+
+TEST_F(BatchPacerTest, LongLatencyLengthensTheIntervalOnlyUntilABatchIsFull) {
+  RunLoad({.latency = 24ms, .pending_batch_count = 3});
+  EXPECT_NEAR(interval_ / 1.0ms, 8, 0.1);
+  RunLoad({.latency = 24ms, .bytes_per_batch = 64 << 10, .pending_batch_count = 3});
+  EXPECT_NEAR(interval_ / 1.0ms, 3, 0.1);
+  RunLoad({.latency = 24ms, .bytes_per_batch = 512 << 10, .pending_batch_count = 3});
+  EXPECT_EQ(interval_, options_.max_batch_interval);
 }
 
 }  // namespace
