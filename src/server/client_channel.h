@@ -41,11 +41,11 @@ class ClientChannel final : public sql::Client {
 
   // Suspends until a whole message has arrived. A framing error or the idle-in-transaction timeout closes the channel.
   Message ReceiveMessage() {
-    const std::optional<Message> message = is_between_requests_ ? std::nullopt : PeekMessage();
-    if (!message || !IsInsideRequest(message->type) || is_termination_requested_) return ReceiveAnyMessage();
-    reader_.DiscardBytes(kTypedHeaderBytes + message->payload.size());
+    const std::string_view message = PeekMessage();
+    if (is_between_requests_ || !IsInsideRequest(message) || is_termination_requested_) return ReceiveAnyMessage();
+    reader_.DiscardBytes(message.size());
     ++received_message_count_;
-    return {message->type, message->payload};
+    return {FrontendMessage{message.front()}, GetPayload(message)};
   }
   // The same, but returns once any input is buffered, and consumes none.
   void WaitForInput();
@@ -68,13 +68,11 @@ class ClientChannel final : public sql::Client {
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
 
-  // The next message, if ReceiveMessage would return it without flushing, suspending or throwing.
-  [[nodiscard, gnu::always_inline]] std::optional<Message> PeekMessage() const {
-    std::string_view input = GetBufferedInput();
-    if (input.size() < kTypedHeaderBytes || IsFlushDue() || IsClosed()) return std::nullopt;
-    const size_t length = sql::LoadBigEndian<uint32_t>(input.substr(1));
-    if (length < sizeof(uint32_t) || length > options_.max_message_bytes) return std::nullopt;
-    return ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
+  // The next message as PeekWholeMessage gives it, if ReceiveMessage would return it without flushing, suspending or
+  // throwing.
+  [[nodiscard]] std::string_view PeekMessage() const {
+    return IsFlushDue() || IsClosed() ? std::string_view()
+                                      : PeekWholeMessage(GetBufferedInput(), options_.max_message_bytes);
   }
   // `payload` is that of the message that was received last.
   [[nodiscard]] Checkpoint GetCheckpoint(std::string_view payload) const {
@@ -149,8 +147,9 @@ class ClientChannel final : public sql::Client {
 
  private:
   // The messages that a pipeline mostly consists of, for which ReceiveAnyMessage has no special rule.
-  static bool IsInsideRequest(FrontendMessage type) {
-    return type == FrontendMessage::kBind || type == FrontendMessage::kDescribe || type == FrontendMessage::kExecute;
+  static bool IsInsideRequest(std::string_view message) {
+    using enum FrontendMessage;
+    return HasType(message, kBind) || HasType(message, kDescribe) || HasType(message, kExecute);
   }
   Message ReceiveAnyMessage();
   void BeginRequest(FrontendMessage first_type);

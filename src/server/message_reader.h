@@ -24,7 +24,7 @@ class FieldReader {
     if (size > rest_.size()) [[unlikely]] {
       ThrowTruncated();
     }
-    const std::string_view bytes = rest_.substr(0, size);
+    const std::string_view bytes(rest_.begin(), rest_.begin() + size);
     rest_.remove_prefix(size);
     return bytes;
   }
@@ -95,8 +95,7 @@ inline constexpr size_t kTypedHeaderBytes = 1 + sizeof(uint32_t);
 [[noreturn]] void ThrowInvalidLength(size_t length, size_t max_bytes);
 
 // Removes the first message from `bytes`, if it is complete. Throws if its length is invalid or above `max_bytes`.
-[[gnu::always_inline]] inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing framing,
-                                                                    size_t max_bytes) {
+inline std::optional<Message> ConsumeMessage(std::string_view& bytes, Framing framing, size_t max_bytes) {
   const size_t type_bytes = framing == Framing::kTyped ? 1 : 0;
   if (bytes.size() < type_bytes + sizeof(uint32_t)) return std::nullopt;
   const size_t length = sql::LoadBigEndian<uint32_t>(bytes.substr(type_bytes));
@@ -108,6 +107,22 @@ inline constexpr size_t kTypedHeaderBytes = 1 + sizeof(uint32_t);
                            bytes.substr(type_bytes + sizeof(uint32_t), length - sizeof(uint32_t))};
   bytes.remove_prefix(type_bytes + length);
   return message;
+}
+
+// For looking ahead. Returns the first typed message of `bytes` with its header, or nothing if it is incomplete or its
+// length is invalid. Unlike a Message, the result stays in registers.
+inline std::string_view PeekWholeMessage(std::string_view bytes, size_t max_bytes) {
+  if (bytes.size() < kTypedHeaderBytes) return {};
+  const size_t length = sql::LoadBigEndian<uint32_t>({bytes.begin() + 1, bytes.end()});
+  if (length < sizeof(uint32_t) || length > max_bytes || length >= bytes.size()) return {};
+  return {bytes.begin(), bytes.begin() + 1 + length};
+}
+// These two take a result of PeekWholeMessage. The payload needs one that is not empty.
+inline bool HasType(std::string_view message, FrontendMessage type) {
+  return message.starts_with(static_cast<char>(type));
+}
+inline std::string_view GetPayload(std::string_view message) {
+  return {message.begin() + kTypedHeaderBytes, message.end()};
 }
 
 // Buffers a stream and splits it into messages. The buffer grows with the bytes that arrive, never with the length

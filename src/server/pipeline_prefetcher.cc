@@ -161,15 +161,14 @@ void PipelinePrefetcher::RequestReads(std::string_view bind_payload) {
 }
 
 std::optional<std::string_view> PipelinePrefetcher::ConsumeBind(std::string_view& input, bool stops_at_sync) const {
-  try {
-    while (const std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, max_message_bytes_)) {
-      if (message->type == FrontendMessage::kBind) return message->payload;
-      // Both may change what a later statement name refers to.
-      if (message->type == FrontendMessage::kParse || message->type == FrontendMessage::kQuery) break;
-      if (message->type == FrontendMessage::kSync && stops_at_sync) break;
-    }
-  } catch (const engine::Error&) {
-    RecordProbe("server.prefetch_error");
+  while (true) {
+    const std::string_view message = PeekWholeMessage(input, max_message_bytes_);
+    input.remove_prefix(message.size());
+    if (HasType(message, FrontendMessage::kBind)) return GetPayload(message);
+    // Parse and Query may change what a later statement name refers to.
+    if (message.empty() || HasType(message, FrontendMessage::kParse) || HasType(message, FrontendMessage::kQuery))
+      break;
+    if (stops_at_sync && HasType(message, FrontendMessage::kSync)) break;
   }
   input = {};
   return std::nullopt;

@@ -48,7 +48,7 @@ bool MayEndRequest(FrontendMessage type) {
          type == FrontendMessage::kCopyDone || type == FrontendMessage::kCopyFail;
 }
 
-bool IsForUnnamedPortal(const Message& bind) { return bind.payload.starts_with('\0'); }
+bool IsForUnnamedPortal(std::string_view bind_payload) { return bind_payload.starts_with('\0'); }
 
 // True for the errors after which applications or drivers send the same request again.
 bool InvitesRetry(const engine::Error& error) {
@@ -118,7 +118,7 @@ void QueryProcessor::DispatchMessage(const Message& message) {
   FieldReader fields(message.payload);
   switch (message.type) {
     case FrontendMessage::kBind:
-      if (IsForUnnamedPortal(message)) bind_checkpoint_ = channel_.GetCheckpoint(message.payload);
+      if (IsForUnnamedPortal(message.payload)) bind_checkpoint_ = channel_.GetCheckpoint(message.payload);
       return HandleBind(fields);
     case FrontendMessage::kDescribe:
       return HandleDescribe(fields);
@@ -261,17 +261,14 @@ void QueryProcessor::HandleBind(FieldReader& fields) {
 
 bool QueryProcessor::IsExecuteNext(std::string_view portal_name) const {
   std::string_view input = channel_.GetBufferedInput();
-  try {
-    std::optional<Message> message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
-    if (message && message->type == FrontendMessage::kDescribe) {
-      message = ConsumeMessage(input, Framing::kTyped, options_.max_message_bytes);
-    }
-    return message && message->type == FrontendMessage::kExecute &&
-           FieldReader(message->payload).ReadString() == portal_name;
-  } catch (const engine::Error&) {
-    // A malformed message is reported when it is received.
-    return false;
+  std::string_view message = PeekWholeMessage(input, options_.max_message_bytes);
+  if (HasType(message, FrontendMessage::kDescribe)) {
+    input.remove_prefix(message.size());
+    message = PeekWholeMessage(input, options_.max_message_bytes);
   }
+  if (!HasType(message, FrontendMessage::kExecute)) return false;
+  const std::string_view payload = GetPayload(message);
+  return payload.size() > portal_name.size() && payload[portal_name.size()] == '\0' && payload.starts_with(portal_name);
 }
 
 void QueryProcessor::HandleDescribe(FieldReader& fields) {
@@ -337,10 +334,9 @@ void QueryProcessor::HandleSync(FieldReader& fields) {
 }
 
 bool QueryProcessor::IsNextMessageRewindable() const {
-  const std::optional<Message> message = channel_.PeekMessage();
-  if (!message) return false;
-  if (message->type == FrontendMessage::kBind) return IsForUnnamedPortal(*message);
-  return message->type == FrontendMessage::kDescribe || message->type == FrontendMessage::kExecute;
+  const std::string_view message = channel_.PeekMessage();
+  if (HasType(message, FrontendMessage::kBind)) return IsForUnnamedPortal(GetPayload(message));
+  return HasType(message, FrontendMessage::kDescribe) || HasType(message, FrontendMessage::kExecute);
 }
 
 void QueryProcessor::FinishDeferredStatements() {
