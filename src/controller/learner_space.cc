@@ -37,10 +37,7 @@ uint64_t EstimateRemainingBytes(const Segment& segment, const Member& learner, u
 }
 
 bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health) {
-  const MemberSet writable = health.SelectMembers(health.GetLiveMembers(), [](const Member& member) {
-    return member.node->status.space_level() != pb::SPACE_EXHAUSTED && !member.node->HasDeliveryFault();
-  });
-  return !segment.rule.IsWriteQuorum(writable & segment.rule.GetFullCopies());
+  return !segment.rule.IsWriteQuorum(health.SelectWritable() & segment.rule.GetFullCopies());
 }
 
 bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health) {
@@ -48,6 +45,13 @@ bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health) {
       health.SelectMembers(health.GetLiveMembers(), [](const Member& member) { return !member.node->IsLowOnSpace(); });
   const MemberSet low_voters = health.GetLiveMembers() & segment.voters & segment.rule.GetFullCopies() & ~with_space;
   return CountMembers(low_voters) > 1 || !segment.rule.IsWriteQuorum(with_space & segment.rule.GetFullCopies());
+}
+
+MemberSet SelectGrowthBlockers(const Segment& segment, const SegmentHealth& health) {
+  const MemberSet low_voters =
+      health.SelectMembers(health.GetLiveMembers() & segment.voters & segment.rule.GetFullCopies(),
+                           [](const Member& member) { return member.node->IsLowOnSpace(); });
+  return low_voters != 0 && IsGrowthBlocked(segment, health) ? low_voters : 0;
 }
 
 bool HasUrgentMove(const Segment& segment, const SegmentHealth& health) {

@@ -16,6 +16,8 @@ uint64_t EstimateRemainingBytes(const Segment& segment, const SegmentHealth::Mem
 bool IsRepairUrgent(const Segment& segment, const SegmentHealth& health);
 // Two full voters are low on space, or the live ones that are not are no write quorum, so commits that add data fail.
 [[nodiscard]] bool IsGrowthBlocked(const Segment& segment, const SegmentHealth& health);
+// While IsGrowthBlocked, the live full voters that are low on space.
+[[nodiscard]] MemberSet SelectGrowthBlockers(const Segment& segment, const SegmentHealth& health);
 // A low voter is leaving while IsGrowthBlocked. The segment's learners may then fill until their nodes are low.
 [[nodiscard]] bool HasUrgentMove(const Segment& segment, const SegmentHealth& health);
 

@@ -41,6 +41,11 @@ pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberS
   return membership;
 }
 
+bool OnlyRemovesLogOnlyVoters(const Segment& segment) {
+  return (segment.next_voters & ~segment.voters) == 0 &&
+         (segment.voters & ~segment.next_voters & segment.GetRetainingCopies()) == 0;
+}
+
 // The copies that step 4 counts. A log-only copy discards what a write quorum of full copies has, so whenever the
 // full copies change, or a log-only copy joins, a write quorum of full copies must hold everything.
 //
@@ -50,9 +55,8 @@ pb::Membership BuildMembership(const Segment& segment, MemberSet voters, MemberS
 // The log segment's copies discard only what VDL covers, so all of them count.
 MemberSet SelectCountedCopies(const Segment& segment, const SegmentHealth& health) {
   const MemberSet full_copies = segment.GetRetainingCopies();
-  const bool only_removes_log_only_voters =
-      (segment.next_voters & ~segment.voters) == 0 && (segment.voters & ~segment.next_voters & full_copies) == 0;
-  if (only_removes_log_only_voters && !segment.rule.IsNextWriteQuorum(health.SelectAcknowledging() & full_copies)) {
+  if (OnlyRemovesLogOnlyVoters(segment) &&
+      !segment.rule.IsNextWriteQuorum(health.SelectAcknowledging() & full_copies)) {
     return segment.next_voters;
   }
   return segment.next_voters & full_copies;
@@ -63,26 +67,28 @@ MemberSet SelectCountedCopies(const Segment& segment, const SegmentHealth& healt
 bool WouldStopCommits(const Segment& segment, const SegmentHealth& health) {
   const MemberSet acknowledging = health.SelectAcknowledging();
   // Step 2 has judged the lag of the joining copies.
-  const MemberSet joining = health.SelectMembers(segment.next_voters & ~segment.voters, [](const Member& member) {
-    return member.node->status.space_level() != pb::SPACE_EXHAUSTED;
-  });
+  const MemberSet joining = segment.next_voters & ~segment.voters & ~health.SelectOnExhaustedNodes();
   // A set holds a write quorum of the old voters exactly if its complement is no read quorum.
   const auto is_old_write_quorum = [&](MemberSet members) { return !segment.rule.IsReadQuorum(~members); };
   return is_old_write_quorum(health.GetLiveMembers() & segment.GetRetainingCopies()) &&
          is_old_write_quorum(acknowledging) && !segment.rule.IsNextWriteQuorum(acknowledging | joining);
 }
 
+// `members` are live.
+Lsn FindHighestScl(const SegmentHealth& health, MemberSet members) {
+  Lsn scl;
+  for (; members != 0; members &= members - 1) {
+    scl = std::max(scl, Lsn::FromValue(health.GetMembers()[std::countr_zero(members)].status->scl()));
+  }
+  return scl;
+}
+
 // At or above the start point of every joining log-only copy. Nothing until they are all current.
 std::optional<Lsn> FindJoinLsn(const Segment& segment, const SegmentHealth& health) {
   if (segment.progress.join_lsn) return segment.progress.join_lsn;
-  MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.GetRetainingCopies();
+  const MemberSet joining_log_only = segment.next_voters & ~segment.voters & ~segment.GetRetainingCopies();
   if ((joining_log_only & ~health.GetCurrentMembers()) != 0) return std::nullopt;
-  Lsn join_lsn;
-  for (; joining_log_only != 0; joining_log_only &= joining_log_only - 1) {
-    join_lsn =
-        std::max(join_lsn, Lsn::FromValue(health.GetMembers()[std::countr_zero(joining_log_only)].status->scl()));
-  }
-  return join_lsn;
+  return FindHighestScl(health, joining_log_only);
 }
 
 // The members that are below the lowest target that step 3 could give now, and may never reach it, for lack of disk
@@ -128,6 +134,13 @@ std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, 
   // is replaced, and that the target does not recede under load.
   if (const std::optional<Lsn> lsn = health.FindTrustedReadQuorumLsn(witnesses)) {
     progress.target_lsn = std::min(*lsn, progress.target_lsn.value_or(*lsn));
+  }
+  // A record that no leaving voter has acknowledged has a write quorum of the new set already. So log-only voters that
+  // cannot catch up can still leave, and free their nodes for the full copy that lets the others catch up.
+  const MemberSet leaving = segment.voters & ~segment.next_voters;
+  if (progress.target_lsn && OnlyRemovesLogOnlyVoters(segment) &&
+      (leaving & ~(witnesses & health.GetReadyMembers())) == 0) {
+    progress.target_lsn = std::min(*progress.target_lsn, FindHighestScl(health, leaving));
   }
 
   // A log-only copy acknowledges its SCL without holding the records below its start point, so full copies must.

@@ -45,6 +45,20 @@ MemberSet SegmentHealth::SelectSite(const std::string& site) const {
   return SelectMembers(GetAllMembers(), [&](const Member& member) { return member.copy->site() == site; });
 }
 
+MemberSet SegmentHealth::SelectOnExhaustedNodes() const {
+  return SelectMembers(GetAllMembers(), [](const Member& member) {
+    return member.node->IsServing() && member.node->status.space_level() == pb::SPACE_EXHAUSTED;
+  });
+}
+
+MemberSet SegmentHealth::SelectWithDeliveryFault() const {
+  return SelectMembers(GetAllMembers(), [](const Member& member) { return member.node->HasDeliveryFault(); });
+}
+
+MemberSet SegmentHealth::SelectMissing() const {
+  return SelectMembers(GetAllMembers(), [](const Member& member) { return member.health <= CopyHealth::kUnreachable; });
+}
+
 MemberSet SegmentHealth::SelectMembersOnSameNodes(MemberSet members) const {
   return SelectMembers(GetAllMembers(), [&](const Member& member) {
     return SelectMembers(members, [&](const Member& other) { return other.node == member.node; }) != 0;
@@ -56,9 +70,8 @@ MemberSet SegmentHealth::SelectReached(Lsn lsn) const {
 }
 
 MemberSet SegmentHealth::SelectAcknowledging() const {
-  return SelectMembers(live_, [this](const Member& member) {
-    return member.node->status.space_level() != pb::SPACE_EXHAUSTED && !member.node->HasDeliveryFault() &&
-           !lag_tracker_.IsLagging(*member.status, member.node->status_request_time);
+  return SelectMembers(SelectWritable(), [this](const Member& member) {
+    return !lag_tracker_.IsLagging(*member.status, member.node->status_request_time);
   });
 }
 
@@ -112,6 +125,11 @@ std::optional<Lsn> SegmentHealth::FindLowestLsn(MemberSet members, absl::Functio
 bool IsRetiring(const Segment& segment, const SegmentHealth::Member& member) {
   const auto& ids = segment.membership.retiring_copy_ids();
   return member.node->record.is_draining() || std::ranges::find(ids, member.copy->id()) != ids.end();
+}
+
+MemberSet SelectRetiring(const Segment& segment, const SegmentHealth& health) {
+  return health.SelectMembers(health.GetAllMembers(),
+                              [&](const SegmentHealth::Member& member) { return IsRetiring(segment, member); });
 }
 
 }  // namespace hexad::controller

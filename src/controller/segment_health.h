@@ -50,6 +50,14 @@ class SegmentHealth {
   }
 
   [[nodiscard]] MemberSet SelectSite(const std::string& site) const;
+  [[nodiscard]] MemberSet SelectOnExhaustedNodes() const;
+  [[nodiscard]] MemberSet SelectWithDeliveryFault() const;
+  // Lost, failed or unreachable.
+  [[nodiscard]] MemberSet SelectMissing() const;
+  // The live members whose nodes take redo.
+  [[nodiscard]] MemberSet SelectWritable() const {
+    return live_ & ~SelectOnExhaustedNodes() & ~SelectWithDeliveryFault();
+  }
   // Includes `members`.
   [[nodiscard]] MemberSet SelectMembersOnSameNodes(MemberSet members) const;
 
@@ -95,5 +103,6 @@ class SegmentHealth {
 
 // True if the copy should move to another node, although it may be intact.
 bool IsRetiring(const Segment& segment, const SegmentHealth::Member& member);
+MemberSet SelectRetiring(const Segment& segment, const SegmentHealth& health);
 
 }  // namespace hexad::controller

@@ -4,7 +4,6 @@
 #include <numeric>
 #include <tuple>
 
-#include "controller/learner_space.h"
 #include "runtime/probe.h"
 
 namespace hexad::controller {
@@ -54,7 +53,7 @@ std::optional<pb::Membership> SegmentPlanner::PlanNextMembership() {
 
   if (CountMembers(health_.GetAllMembers()) > kCopiesPerSegment || segment_.learners != 0) {
     caught_up_ = SelectCaughtUp(segment_, health_, options_, context_.now);
-    caught_up_with_fault_ = SelectWithDeliveryFault(caught_up_);
+    caught_up_with_fault_ = caught_up_ & with_fault_;
     caught_up_ &= ~caught_up_with_fault_;
   }
   // With no verified copy there is no writer yet, as after a power loss, and the joins would only delay its recovery.
@@ -91,22 +90,6 @@ int SegmentPlanner::CountFreeNodes(const std::string& site) const {
   return context_.placement.CountFreeNodes(site, occupied_);
 }
 
-MemberSet SegmentPlanner::SelectOnExhaustedNodes(MemberSet members) const {
-  return health_.SelectMembers(members, [](const Member& member) {
-    return member.node->IsServing() && member.node->status.space_level() == pb::SPACE_EXHAUSTED;
-  });
-}
-
-MemberSet SegmentPlanner::SelectWithDeliveryFault(MemberSet members) const {
-  return health_.SelectMembers(members, [](const Member& member) { return member.node->HasDeliveryFault(); });
-}
-
-MemberSet SegmentPlanner::SelectDownMembers(MemberSet members) const {
-  return health_.SelectMembers(members, [](const Member& member) {
-    return member.health <= CopyHealth::kUnreachable || member.node->HasDeliveryFault();
-  });
-}
-
 bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
   const Site& site = context_.state.GetSites().at(failed_node.record.site());
   return context_.now - site.last_failure_time < context_.options.node_timeout &&
@@ -115,8 +98,7 @@ bool SegmentPlanner::IsFailureSpreading(const Node& failed_node) const {
 
 MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const {
   const MemberSet acknowledging = health_.SelectAcknowledging();
-  const MemberSet live_voters = health_.GetLiveMembers() & segment_.voters & segment_.rule.GetFullCopies();
-  const int usable_count = CountMembers(live_voters & ~SelectWithDeliveryFault(live_voters));
+  const int usable_count = CountMembers(health_.GetLiveMembers() & full_voters_ & ~with_fault_);
   const bool has_spare_copy = usable_count > kWriteQuorumSize && segment_.rule.IsWriteQuorum(acknowledging);
   // Both missing copies are in this site, which may be failing as a whole, and writes continue without them.
   const bool may_be_site_outage =
@@ -142,9 +124,9 @@ MemberSet SegmentPlanner::SelectExpiredFullCopies(MemberSet site_members) const 
 // Among equals it selects the members that joined last.
 MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
   if (count <= 0) return 0;
-  const MemberSet urgent = SelectUrgentMoves(members & segment_.voters & segment_.rule.GetFullCopies());
+  const MemberSet urgent = members & urgent_moves_;
   // A change that keeps one of these may be unable to finish.
-  const MemberSet exhausted = SelectOnExhaustedNodes(urgent);
+  const MemberSet exhausted = urgent & health_.SelectOnExhaustedNodes();
   const auto get_rank = [&](size_t index) {
     const Member& member = health_.GetMembers()[index];
     return std::tuple(member.health > CopyHealth::kUnreachable, !member.node->HasDeliveryFault(),
@@ -165,12 +147,11 @@ MemberSet SegmentPlanner::SelectWorst(MemberSet members, int count) const {
 }
 
 bool SegmentPlanner::IsSiteUnusable(const std::string& site) const {
-  const MemberSet voters = health_.SelectSite(site) & segment_.voters & segment_.rule.GetFullCopies();
-  const MemberSet missing = health_.SelectMembers(voters, [&](const Member& member) {
-    return member.health <= CopyHealth::kUnreachable &&
-           context_.now - member.node->liveness_since >= options_.site_outage_delay;
+  const MemberSet voters = health_.SelectSite(site) & full_voters_;
+  const MemberSet missing = health_.SelectMembers(voters & health_.SelectMissing(), [&](const Member& member) {
+    return context_.now - member.node->liveness_since >= options_.site_outage_delay;
   });
-  if (missing == 0 || (missing | SelectOnExhaustedNodes(voters)) != voters) return false;
+  if (missing == 0 || (voters & ~missing & ~health_.SelectOnExhaustedNodes()) != 0) return false;
   return !context_.placement.HasNodeWithSpace(site) ||
          context_.placement.LacksSpace(site, Purpose::kRepair, occupied_, EstimateCopyBytes(segment_, health_));
 }
@@ -184,8 +165,7 @@ SegmentPlanner::ExtraVoterPolicy SegmentPlanner::ChooseExtraVoterPolicy() {
       return ExtraVoterPolicy::kAdd;
     }
     if (!site.is_up || elapsed < options_.site_return_delay ||
-        CountMembers(caught_up_ & segment_.voters & segment_.rule.GetFullCopies() & health_.SelectSite(name)) <
-            kCopiesPerSite) {
+        CountMembers(caught_up_ & full_voters_ & health_.SelectSite(name)) < kCopiesPerSite) {
       policy = ExtraVoterPolicy::kKeep;
     }
   }
@@ -204,9 +184,10 @@ int SegmentPlanner::GetExtraVoterCount(bool is_log_only, int current_count) cons
 Replacement::Priority SegmentPlanner::ClassifyVoter(MemberSet voter, const Replacement& record) const {
   const Member& member = GetMember(voter);
   const bool has_failed = (expired_ & voter) != 0;
-  const bool blocks_growth = SelectUrgentMoves(voter) != 0;
-  const bool is_retiring = IsRetiring(segment_, member);
-  if ((has_failed || (blocks_growth && SelectOnExhaustedNodes(voter) != 0)) && IsRepairUrgent(segment_, health_)) {
+  const bool blocks_growth = (voter & urgent_moves_) != 0;
+  const bool is_retiring = (voter & retiring_) != 0;
+  if ((has_failed || (blocks_growth && (voter & health_.SelectOnExhaustedNodes()) != 0)) &&
+      IsRepairUrgent(segment_, health_)) {
     return Replacement::RESTORE_QUORUM;
   }
   if (has_failed) return Replacement::REPLACE_FAILED;
@@ -217,7 +198,7 @@ Replacement::Priority SegmentPlanner::ClassifyVoter(MemberSet voter, const Repla
     return Replacement::EVACUATE;
   }
   if (is_retiring) return Replacement::REBALANCE;
-  return SelectDownMembers(voter) != 0 ? Replacement::SUSPECT : Replacement::NONE;
+  return (voter & SelectDownMembers()) != 0 ? Replacement::SUSPECT : Replacement::NONE;
 }
 
 std::vector<SegmentPlanner::Operation> SegmentPlanner::ListOperations(MemberSet voters, MemberSet learners) const {
@@ -232,12 +213,11 @@ std::vector<SegmentPlanner::Operation> SegmentPlanner::ListOperations(MemberSet 
     operation.priority = ClassifyVoter(operation.source, operation.record);
     operation.is_vacancy = voter.health <= CopyHealth::kUnreachable || voter.node->failures.IsCrashLoop();
   }
-  const MemberSet moves = health_.SelectMembers(SelectUrgentMoves(voters & ~expired_),
-                                                [&](const Member& voter) { return IsRetiring(segment_, voter); });
+  const MemberSet moves = voters & urgent_moves_ & retiring_ & ~expired_;
   // A learner that has caught up replaces a voter that is down, even briefly, before one that still counts.
   MemberSet first = 0;
   if (const MemberSet ready = learners & caught_up_; ready != 0) {
-    first = ShouldMovePrecedeRepair(moves, ready) ? moves : SelectDownMembers(voters);
+    first = ShouldMovePrecedeRepair(moves, ready) ? moves : voters & SelectDownMembers();
   }
   std::ranges::stable_sort(operations, std::greater(), [first](const Operation& operation) {
     return std::pair((operation.source & first) != 0, operation.priority);
@@ -250,8 +230,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
   const MemberSet voters = copies & segment_.voters;
   expired_ |= SelectExpiredFullCopies(health_.SelectSite(site));
   const MemberSet learners = copies & segment_.learners & ~SelectUnusableLearners(copies & segment_.learners);
-  const int staying_count = CountMembers(
-      health_.SelectMembers(voters & ~expired_, [&](const Member& voter) { return !IsRetiring(segment_, voter); }));
+  const int staying_count = CountMembers(voters & ~expired_ & ~retiring_);
   int surplus_count = CountMembers(voters) - kCopiesPerSite - GetExtraVoterCount(false, staying_count - kCopiesPerSite);
   std::vector<Operation> operations = ListOperations(voters, learners);
   operations.resize(operations.size() + std::max(-surplus_count, 0), {.priority = Replacement::REPLACE_FAILED});
@@ -269,7 +248,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
       ++unplaced_count;
       if ((operation.source & ~expired_) == 0 || CountFreeNodes(site) == 0) DiscardFailedVoters(site);
       // An urgent move may have lent its learner to a repair, which keeps it only while the move continues.
-      if (operation.source != 0 && (learners == 0 || SelectUrgentMoves(operation.source) == 0) &&
+      if (operation.source != 0 && (learners == 0 || (operation.source & urgent_moves_) == 0) &&
           ShouldAbandonMove(site, GetMember(operation.source))) {
         edit_.retained_voters |= operation.source;
       }
@@ -279,9 +258,8 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
     if (operation.priority == Replacement::NONE && record.priority() != Replacement::NONE) {
       record.set_cancellation_count(record.cancellation_count() + 1);
     }
-    const bool is_running =
-        target != 0 || edit_.new_learners.size() > new_learner_count ||
-        ((edit_.retained_voters & operation.source) == 0 && IsRetiring(segment_, GetMember(operation.source)));
+    const bool is_running = target != 0 || edit_.new_learners.size() > new_learner_count ||
+                            (operation.source & retiring_ & ~edit_.retained_voters) != 0;
     record.set_priority(is_running ? operation.priority : Replacement::NONE);
     if (is_running || record.cancellation_count() > 0 || !record.stalled_nodes().empty())
       replacements_.push_back(record);
@@ -300,9 +278,7 @@ int SegmentPlanner::PlanFullCopies(const std::string& site) {
 }
 
 MemberSet SegmentPlanner::ChooseTarget(const Operation& operation, MemberSet learners) const {
-  const MemberSet reachable =
-      health_.SelectMembers(learners, [](const Member& learner) { return learner.health > CopyHealth::kUnreachable; });
-  MemberSet usable = (learners & ~expired_) | (operation.is_vacancy ? SelectWithDeliveryFault(reachable) : 0);
+  MemberSet usable = learners & (~expired_ | (operation.is_vacancy ? with_fault_ & ~health_.SelectMissing() : 0));
   if ((usable & caught_up_) != 0) usable &= caught_up_;
   return usable & ~SelectWorst(usable, CountMembers(usable) - 1);
 }
@@ -316,7 +292,7 @@ bool SegmentPlanner::StartOperation(const std::string& site, Operation& operatio
   const Purpose purpose = operation.priority >= Replacement::REPLACE_FAILED   ? GetRepairPurpose()
                           : operation.priority == Replacement::RESTORE_GROWTH ? Purpose::kUrgentMove
                                                                               : Purpose::kMove;
-  const bool is_retiring = operation.source != 0 && IsRetiring(segment_, GetMember(operation.source));
+  const bool is_retiring = (operation.source & retiring_) != 0;
   // A voter on an impaired node is still useful, so it retires only once a better node is found.
   if ((operation.source & ~expired_) != 0 && !is_retiring) {
     if (RelocateCopy(*GetMember(operation.source).node, purpose, GetConstraints(operation), may_evict)) {
@@ -402,21 +378,13 @@ Purpose SegmentPlanner::GetRepairPurpose() const {
   return IsRepairUrgent(segment_, health_) ? Purpose::kUrgentRepair : Purpose::kRepair;
 }
 
-MemberSet SegmentPlanner::SelectUrgentMoves(MemberSet voters) const {
-  const MemberSet low_voters = health_.SelectMembers(voters & health_.GetLiveMembers(),
-                                                     [](const Member& member) { return member.node->IsLowOnSpace(); });
-  return low_voters != 0 && IsGrowthBlocked(segment_, health_) ? low_voters : 0;
-}
-
 bool SegmentPlanner::ShouldMovePrecedeRepair(MemberSet moving_voters, MemberSet learners) const {
   const MemberSet with_repair_space = health_.SelectMembers(learners, [&](const Member& member) {
     const std::optional<int64_t> space_bytes = member.node->GetLearnerSpaceBytes();
     return !space_bytes || std::cmp_greater(*space_bytes, member.node->GetLearnerMarginBytes(context_.now));
   });
-  const MemberSet live_voters = segment_.voters & segment_.rule.GetFullCopies() & health_.GetLiveMembers();
-  const MemberSet low_voters = SelectUrgentMoves(live_voters);
-  const bool ends_refusal =
-      CountMembers(low_voters) == 2 && segment_.rule.IsWriteQuorum((live_voters & ~low_voters) | moving_voters);
+  const MemberSet with_space = full_voters_ & health_.GetLiveMembers() & ~urgent_moves_;
+  const bool ends_refusal = CountMembers(urgent_moves_) == 2 && segment_.rule.IsWriteQuorum(with_space | moving_voters);
   return with_repair_space == 0 && !IsRepairUrgent(segment_, health_) && ends_refusal;
 }
 
@@ -451,14 +419,11 @@ void SegmentPlanner::PlanLogOnlyCopies(const std::string& site, int unplaced_ful
   if (copies == 0 && GetExtraVoterCount(true, 0) == 0) {
     return;
   }
-  MemberSet voters = health_.SelectMembers(copies & segment_.voters & ~evicted_, [&](const Member& member) {
-    return !IsRetiring(segment_, member) && !context_.IsExpired(member, options_.stall_timeout, 0s) &&
-           !member.node->failures.IsCrashLoop();
-  });
-  MemberSet learners = health_.SelectMembers(copies & segment_.learners & ~evicted_, [&](const Member& member) {
-    return !IsRetiring(segment_, member) && member.health > CopyHealth::kUnreachable &&
-           !member.node->HasDeliveryFault();
-  });
+  MemberSet voters =
+      health_.SelectMembers(copies & segment_.voters & ~evicted_ & ~retiring_, [&](const Member& member) {
+        return !context_.IsExpired(member, options_.stall_timeout, 0s) && !member.node->failures.IsCrashLoop();
+      });
+  MemberSet learners = copies & segment_.learners & ~evicted_ & ~retiring_ & ~SelectDownMembers();
 
   // Full copies have priority for nodes. The only spare node stays free: with three full copies left, a log-only
   // voter can be removed from it only if another one supplies the site's second vote meanwhile.

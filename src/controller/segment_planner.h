@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/learner_space.h"
 #include "controller/planning_context.h"
 
 namespace hexad::controller {
@@ -41,9 +42,7 @@ class SegmentPlanner {
     return health_.GetMembers()[std::countr_zero(members)];
   }
   [[nodiscard]] int CountFreeNodes(const std::string& site) const;
-  [[nodiscard]] MemberSet SelectOnExhaustedNodes(MemberSet members) const;
-  [[nodiscard]] MemberSet SelectWithDeliveryFault(MemberSet members) const;
-  [[nodiscard]] MemberSet SelectDownMembers(MemberSet members) const;
+  [[nodiscard]] MemberSet SelectDownMembers() const { return health_.SelectMissing() | with_fault_; }
   // True while nodes of its site keep failing, for at most `replacement_delay`.
   [[nodiscard]] bool IsFailureSpreading(const Node& failed_node) const;
   [[nodiscard]] MemberSet SelectExpiredFullCopies(MemberSet site_members) const;
@@ -74,8 +73,6 @@ class SegmentPlanner {
   // Frees the nodes of the failed full voters of `site` for their replacements.
   void DiscardFailedVoters(const std::string& site);
   [[nodiscard]] Placement::Purpose GetRepairPurpose() const;
-  // Those of `voters`, which are full copies, whose lack of space makes the writer refuse commits.
-  [[nodiscard]] MemberSet SelectUrgentMoves(MemberSet voters) const;
   // True if `learners`, which have caught up, should replace a low voter before any other: their nodes lack
   // the space that a repair needs, and two low voters would still refuse commits after it.
   [[nodiscard]] bool ShouldMovePrecedeRepair(MemberSet moving_voters, MemberSet learners) const;
@@ -98,6 +95,11 @@ class SegmentPlanner {
   const RepairOptions& options_;
   Segment& segment_;
   const SegmentHealth health_;
+  const MemberSet full_voters_ = segment_.voters & segment_.rule.GetFullCopies();
+  const MemberSet retiring_ = SelectRetiring(segment_, health_);
+  const MemberSet urgent_moves_ = SelectGrowthBlockers(segment_, health_);
+  // The members whose nodes have a delivery fault.
+  const MemberSet with_fault_ = health_.SelectWithDeliveryFault();
   // The nodes that hold a copy, or are about to.
   absl::InlinedVector<const Node*, 16> occupied_;
   MemberSet caught_up_ = 0;

@@ -94,11 +94,13 @@ TEST(SegmentModelTest, EmptyDirectoryMustCountAsFaultEvenIfDiskReturns) {
 }
 
 // The names are those of the tests.
-constexpr std::array<std::pair<const char*, Layout>, 5> kLargerLayouts{{{"TenVoters", kTenVoters},
-                                                                        {"ReplaceCopy", kReplaceCopy},
-                                                                        {"ReplaceSite", kReplaceSite},
-                                                                        {"AddLogOnlyVoters", kAddLogOnlyVoters},
-                                                                        {"RemoveLogOnlyVoters", kRemoveLogOnlyVoters}}};
+constexpr std::array<std::pair<const char*, Layout>, 6> kLargerLayouts{
+    {{"TenVoters", kTenVoters},
+     {"ReplaceCopy", kReplaceCopy},
+     {"ReplaceSite", kReplaceSite},
+     {"AddLogOnlyVoters", kAddLogOnlyVoters},
+     {"RemoveLogOnlyVoters", kRemoveLogOnlyVoters},
+     {"RemoveOneLogOnlyVoter", kRemoveOneLogOnlyVoter}}};
 
 class LargerLayoutTest : public testing::TestWithParam<size_t> {
  protected:
@@ -124,6 +126,11 @@ TEST_P(LargerLayoutTest, DISABLED_LongRandomWalksKeepCommits) { ExpectNoViolatio
 
 INSTANTIATE_TEST_SUITE_P(, LargerLayoutTest, testing::Range<size_t>(0, kLargerLayouts.size()),
                          [](const auto& parameter) { return kLargerLayouts[parameter.param].first; });
+
+TEST(SegmentModelTest, SclOfUnverifiedLeavingVoterLosesCommit) {
+  const SegmentModel model({.layout = kRemoveLogOnlyVoters, .weakened_rule = kTrustUnverifiedLeavingVoter});
+  ExpectViolation(WalkRandomly(model, 40'000), "lost");
+}
 
 TEST(SegmentModelTest, DISABLED_RecoveryDuringReplacementKeepsCommits) {
   ExpectNoViolation(

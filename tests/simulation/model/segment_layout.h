@@ -27,6 +27,7 @@ inline constexpr Layout kReplaceCopy{"aabbcca", 0x3f, 0x7e};
 inline constexpr Layout kReplaceSite{"aabbccaa", 0x3f, 0xfc};
 inline constexpr Layout kAddLogOnlyVoters{"aabbccbbcc", 0x3f, 0x3ff, 0x3c0};
 inline constexpr Layout kRemoveLogOnlyVoters{"aabbccbbcc", 0x3ff, 0x3f, 0x3c0};
+inline constexpr Layout kRemoveOneLogOnlyVoter{"aabbccbbcc", 0x3ff, 0x1ff, 0x3c0};
 
 // The steps of the change.
 enum MembershipStep : uint8_t { kOld, kJoint, kNew };

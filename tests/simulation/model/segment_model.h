@@ -29,6 +29,8 @@ enum class WeakenedRule {
   kTwoCopyLeadershipRound,
   kSkipEtcdAtStart,
   kVerifyWithoutI10,
+  // The SCL of an unverified log-only voter that leaves also bounds step 4.
+  kTrustUnverifiedLeavingVoter,
   // The rest widen the fault model instead.
   kEtcdRollsBack,
   // A fault stops counting while a read quorum that saw it is in progress.
@@ -140,6 +142,9 @@ class SegmentModel {
   static void AddReply(State& state, int attempt_index, int copy_index);
 
   [[nodiscard]] bool IsWeakened(WeakenedRule rule) const { return options_.weakened_rule == rule; }
+  [[nodiscard]] bool OnlyRemovesLogOnlyVoters() const {
+    return IsSubset(layout_.old_voters ^ layout_.new_voters, layout_.old_voters & layout_.log_only_copies);
+  }
   [[nodiscard]] bool IsWithinBudget(Mask old, Mask lost, Mask voters) const;
   [[nodiscard]] bool IsTrustedReadQuorum(Mask repliers, Mask unverified, Mask lost, int membership) const;
   // A set of lost copies, within the fault model, with which `repliers` are accepted as a read quorum.
@@ -154,6 +159,7 @@ class SegmentModel {
 
   void ListWriterSteps(const State& state, const StepVisitor<State>& try_step) const;
   void ListAttemptSteps(const State& state, int attempt_index, const StepVisitor<State>& try_step) const;
+  void ListLeavingVoterSteps(const State& state, const StepVisitor<State>& try_step) const;
   void ListAtomicReplySteps(const State& state, int attempt_index, const StepVisitor<State>& try_step) const;
   void ListCopySteps(const State& state, int index, const StepVisitor<State>& try_step) const;
   void ListFaultSteps(const State& state, int index, const StepVisitor<State>& try_step) const;

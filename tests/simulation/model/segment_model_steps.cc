@@ -78,11 +78,14 @@ void SegmentModel::ListWriterSteps(const State& state, const StepVisitor<State>&
              ResetAttempt(next, kChange);
            });
   try_step(state.epoch % 2 == 1 && state.attempts[kRecovery].membership != state.membership, {"recovery retries"},
-           [&](State& next) { ResetAttempt(next, kRecovery, {kReading, state.membership, 0}); });
+           [&](State& next) {
+             ResetAttempt(next, kRecovery, {kReading, state.membership, 0});
+           });
   const bool is_change_pending = state.membership != kNew && layout_.old_voters != layout_.new_voters;
   try_step(is_change_pending && state.attempts[kChange].phase == kIdle,
-           {"the controller begins step 3, under the joint membership"},
-           [&](State& next) { next.membership = kJoint, ResetAttempt(next, kChange, {kReading, kJoint, 0}); });
+           {"the controller begins step 3, under the joint membership"}, [&](State& next) {
+             next.membership = kJoint, ResetAttempt(next, kChange, {kReading, kJoint, 0});
+           });
   try_step(IsWeakened(WeakenedRule::kEtcdRollsBack), {"etcd rolls back to its first state"}, [&](State& next) {
     next.epoch = next.membership = 0;
     for (const int attempt_index : {kRecovery, kChange}) ResetAttempt(next, attempt_index);
@@ -92,18 +95,22 @@ void SegmentModel::ListWriterSteps(const State& state, const StepVisitor<State>&
 void SegmentModel::ListAttemptSteps(const State& state, int attempt_index, const StepVisitor<State>& try_step) const {
   const Attempt& attempt = state.attempts[attempt_index];
   if (attempt.phase == kReading) {
+    if (attempt_index == kChange && OnlyRemovesLogOnlyVoters()) ListLeavingVoterSteps(state, try_step);
     if (options_.has_simple_recovery) return ListAtomicReplySteps(state, attempt_index, try_step);
     return try_step(
         HasReadQuorum(state, attempt_index),
         {"{0} has a read quorum, with {1} record(s)", kAttemptNames[attempt_index], std::popcount(attempt.log)},
-        [&](State& next) { ResetAttempt(next, attempt_index, {kReplicating, attempt.membership, attempt.log}); });
+        [&](State& next) {
+          ResetAttempt(next, attempt_index, {kReplicating, attempt.membership, attempt.log});
+        });
   }
   const Mask reached =
       SelectCopies(state, [&](const Copy& copy) { return copy.replies[attempt_index] == kReachedReply; });
   if (attempt_index == kChange) {
-    return try_step(quorums_.IsNextWriteQuorum(reached & ~layout_.log_only_copies),
-                    {"the controller publishes the new set"},
-                    [&](State& next) { next.membership = kNew, ResetAttempt(next, kChange); });
+    return try_step(
+        quorums_.IsNextWriteQuorum(OnlyRemovesLogOnlyVoters() ? reached : reached & ~layout_.log_only_copies),
+        {"the controller publishes the new set"},
+        [&](State& next) { next.membership = kNew, ResetAttempt(next, kChange); });
   }
   const auto is_below_vdl = [&](const Writer& writer) { return IsSubset(attempt.log, writer.pgcl); };
   try_step(std::ranges::any_of(state.writers, is_below_vdl) || quorums_.IsWriteQuorum(reached, attempt.membership),
@@ -111,6 +118,24 @@ void SegmentModel::ListAttemptSteps(const State& state, int attempt_index, const
              ++next.epoch;
              next.writers[state.claim_count] = {attempt.log, attempt.log, attempt.membership, attempt.log, 1, 0};
              for (const int reset_index : {kRecovery, kChange}) ResetAttempt(next, reset_index);
+           });
+}
+
+// More permissive than the controller, which also waits for a read quorum.
+void SegmentModel::ListLeavingVoterSteps(const State& state, const StepVisitor<State>& try_step) const {
+  State replied = state;
+  uint8_t log = 0;
+  for (Mask rest = layout_.old_voters & ~layout_.new_voters; rest != 0; rest &= rest - 1) {
+    const int index = std::countr_zero(rest);
+    Copy& copy = replied.copies[index];
+    const bool is_trusted = !copy.is_unverified || IsWeakened(WeakenedRule::kTrustUnverifiedLeavingVoter);
+    if (!is_trusted || copy.is_lost || IsErased(state, index)) return;
+    ReadEtcd(replied, copy);
+    log |= copy.log;
+  }
+  try_step(true, {"{0} takes the leaving voters' {1} record(s)", kAttemptNames[kChange], std::popcount(log)},
+           [&](State& next) {
+             next = replied, ResetAttempt(next, kChange, {kReplicating, kJoint, log});
            });
 }
 
@@ -129,13 +154,13 @@ void SegmentModel::ListAtomicReplySteps(const State& state, int attempt_index,
     if (!quorums_.IsReadQuorum(repliers, attempt.membership)) continue;
     State replied = state;
     for (Mask rest = repliers; rest != 0; rest &= rest - 1) AddReply(replied, attempt_index, std::countr_zero(rest));
-    try_step(HasReadQuorum(replied, attempt_index),
-             {"{0} has a read quorum of the copies {1:#b}", kAttemptNames[attempt_index], static_cast<int>(repliers)},
-             [&](State& next) {
-               next = replied;
-               ResetAttempt(next, attempt_index,
-                            {kReplicating, attempt.membership, replied.attempts[attempt_index].log});
-             });
+    try_step(
+        HasReadQuorum(replied, attempt_index),
+        {"{0} has a read quorum of the copies {1:#b}", kAttemptNames[attempt_index], static_cast<int>(repliers)},
+        [&](State& next) {
+          next = replied;
+          ResetAttempt(next, attempt_index, {kReplicating, attempt.membership, replied.attempts[attempt_index].log});
+        });
   }
 }
 

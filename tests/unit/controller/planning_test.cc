@@ -704,6 +704,20 @@ TEST_F(PlanningTest, ReadQuorumCountsOnlyReadyCopiesThatInstalledJointEpoch) {
   EXPECT_EQ(PlanVoters(), kNewSet);
 }
 
+TEST_F(PlanningTest, LogOnlyVoterLeavesOnceTheNewSetHasEverythingThatItAcknowledged) {
+  SetMembership({"a1", "a2", "a3L", "a4L", "b1", "b2", "c1", "c2"}, {"a1", "a2", "a4L", "b1", "b2", "c1", "c2"});
+  Report({"a2", "b1", "b2"}, {.scl = 100});
+  Report({"a4"}, {.scl = 40});
+  Report({"a3"}, {.scl = 40, .state = pb::COPY_UNVERIFIED});
+  EXPECT_FALSE(Plan());
+  Report({"a3"}, {.scl = 40, .membership_epoch = kMembershipEpoch - 1});
+  EXPECT_FALSE(Plan());
+  Report({"a3"}, {.scl = 50});
+  EXPECT_FALSE(Plan());
+  Report({"a4"}, {.scl = 50});
+  EXPECT_THAT(PlanVoters(), ElementsAre("a1", "a2", "a4", "b1", "b2", "c1", "c2"));
+}
+
 TEST_F(PlanningTest, NewSetMustReachHighestSclOfReadQuorum) {
   SetMembership(kOldSet, kNewSet);
   Report({"a1", "a2", "b3"}, {.scl = 90});
