@@ -6,6 +6,7 @@
 #include "backup/node_job.h"
 #include "backup/restore/segment_replay.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 #include "storage/pages/page_image.h"
 
 namespace hexad::backup {
@@ -87,17 +88,22 @@ absl::Status NodeService::UploadSnapshot(const pb::OpenSnapshotJob& job, const s
   RunWriter writer(store, job.run(), kSnapshotFormat);
   Lsn newest_lsn;
   std::string image;
-  for (PageId id{job.segment(), 0};;) {
+  const Lsn changed_after = Lsn::FromValue(job.changed_after());
+  for (std::optional<PageIndex> next_page = 0; next_page;) {
     if (is_abandoned) return MakeAbandonedError();
-    HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, copies_->ExportPages(version, id.index));
-    if (pages.empty()) break;
-    for (const Page& page : pages) {
-      if (page.lsn.GetValue() > job.changed_after()) {
-        storage::EncodePageImage(id, page, image);
-        HEXAD_RETURN_IF_ERROR(writer.AddEntry({id, page.lsn, image}));
-        newest_lsn = std::max(newest_lsn, page.lsn);
+    HEXAD_ASSIGN_OR_RETURN(const storage::ExportedPages batch,
+                           copies_->ExportPages(version, changed_after, *next_page));
+    next_page = batch.next_page;
+    for (size_t index = 0; index < batch.pages.size(); ++index) {
+      const Page& page = batch.pages[index];
+      if (page.lsn <= changed_after) {
+        RecordProbe("backup.unchanged_page_read");
+        continue;
       }
-      ++id.index;
+      const PageId id{job.segment(), batch.indexes[index]};
+      storage::EncodePageImage(id, page, image);
+      HEXAD_RETURN_IF_ERROR(writer.AddEntry({id, page.lsn, image}));
+      newest_lsn = std::max(newest_lsn, page.lsn);
     }
   }
   if (newest_lsn == Lsn()) return absl::OkStatus();

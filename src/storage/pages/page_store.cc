@@ -92,10 +92,16 @@ absl::Status PageStore::CheckFiles(std::span<const PageIndex> pages) const {
   return absl::OkStatus();
 }
 
+bool PageStore::MayBeNewer(PageIndex page, Lsn lsn) const {
+  // Scattered changes reach every group, but are in files of their own until those are cleaned.
+  return HasPage(page) &&
+         std::min(group_lsns_[page / kGroupPageCount], slots_[locations_[page].slot].highest_lsn) > lsn;
+}
+
 std::vector<PageIndex> PageStore::ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const {
   std::vector<PageIndex> pages;
   for (PageIndex page = begin; page < std::min(end, GetPageLimit()); ++page) {
-    if (locations_[page].size > 0 && group_lsns_[page / kGroupPageCount] > changed_after) pages.push_back(page);
+    if (MayBeNewer(page, changed_after)) pages.push_back(page);
   }
   return pages;
 }
@@ -131,8 +137,9 @@ void PageStore::InstallFile(const PageFile& file, std::vector<ObsoleteFile>& obs
     }
     Lsn& group_lsn = group_lsns_[entry.page_index / kGroupPageCount];
     group_lsn = std::max(group_lsn, entry.lsn);
-    highest_lsn_ = std::max(highest_lsn_, entry.lsn);
+    slot.highest_lsn = std::max(slot.highest_lsn, entry.lsn);
   }
+  highest_lsn_ = std::max(highest_lsn_, slot.highest_lsn);
 
   stored_bytes_ = live_bytes_ = largest_file_bytes_ = small_file_count_ = 0;
   for (Slot& other : slots_) {

@@ -64,7 +64,9 @@ class PageStore {
   [[nodiscard]] std::vector<pb::PageFileRecord> ListFilesOfPages(std::span<const PageIndex> pages) const;
   // The stored pages for which IsPageInvalid holds.
   [[nodiscard]] const std::set<PageIndex>& GetInvalidPages() const { return invalid_pages_; }
-  // The stored pages in [begin, end), except some whose LSN is at most `changed_after`.
+  // False if the page is not stored, and for most pages whose LSN is at most `lsn`.
+  [[nodiscard]] bool MayBeNewer(PageIndex page, Lsn lsn) const;
+  // The pages in [begin, end) that may be newer than `changed_after`.
   [[nodiscard]] std::vector<PageIndex> ListPages(PageIndex begin, PageIndex end, Lsn changed_after) const;
   // `pages` are stored.
   [[nodiscard]] uint64_t GetImageBytes(std::span<const PageIndex> pages) const;
@@ -111,6 +113,8 @@ class PageStore {
     std::shared_ptr<File> file;
     uint64_t image_bytes = 0;
     uint64_t live_bytes = 0;
+    // Of its images.
+    Lsn highest_lsn;
   };
 
   // slots_.size() if the file is not in use.

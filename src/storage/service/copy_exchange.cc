@@ -1,7 +1,6 @@
 #include "storage/service/copy_exchange.h"
 
 #include <array>
-#include <numeric>
 
 #include "storage/pages/page_builder.h"
 #include "storage/repair/catch_up_throttle.h"
@@ -9,21 +8,49 @@
 #include "storage/service/volume_service.h"
 
 namespace hexad::storage {
+namespace {
 
-absl::StatusOr<std::vector<Page>> CopyExchange::ExportPages(const pb::SegmentVersion& version, PageIndex first_page) {
-  const auto read_pages = [&]() -> absl::StatusOr<std::vector<Page>> {
-    const size_t max_page_count = store_.GetOptions().batch_page_count;
-    throttle_.WaitForBudget(max_page_count * kPageBytes);
-    HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, volume_service_.FindVersion(version));
-    const PageIndex page_limit = GetWrittenPageLimit(*copy);
-    if (first_page >= page_limit) return std::vector<Page>();
-    std::vector<PageIndex> indexes(std::min<size_t>(max_page_count, page_limit - first_page));
-    std::iota(indexes.begin(), indexes.end(), first_page);
-    return ReadPages(store_, *copy, indexes, Lsn::FromValue(version.snapshot_lsn()));
+// Bounds the main loop's time for one call.
+constexpr PageIndex kMaxScannedPageCount = 4096;
+
+ExportedPages SelectChangedPages(const SegmentCopy& copy, Lsn changed_after, Lsn snapshot, PageIndex first_page,
+                                 size_t max_page_count) {
+  const auto has_changed = [&](PageIndex page) {
+    if (copy.pages.MayBeNewer(page, changed_after)) return true;
+    // Any page may have a record that is not indexed.
+    if (copy.indexed_lsn < std::min(snapshot, copy.chain.GetTail())) return true;
+    const RedoAddress record = copy.redo.FindLastRecord(page, snapshot);
+    return record != 0 && copy.redo.GetSnapshot().GetRecord(record).lsn > changed_after;
   };
-  absl::StatusOr<std::vector<Page>> pages;
-  RunOnLoop(main_loop_, [&] { pages = read_pages(); });
-  return pages;
+  ExportedPages selection;
+  for (PageIndex page = first_page, page_limit = GetWrittenPageLimit(copy); page < page_limit; ++page) {
+    if (selection.indexes.size() == max_page_count || page - first_page == kMaxScannedPageCount) {
+      selection.next_page = page;
+      break;
+    }
+    if (has_changed(page)) selection.indexes.push_back(page);
+  }
+  return selection;
+}
+
+}  // namespace
+
+absl::StatusOr<ExportedPages> CopyExchange::ExportPages(const pb::SegmentVersion& version, Lsn changed_after,
+                                                        PageIndex first_page) {
+  const auto read_pages = [&]() -> absl::StatusOr<ExportedPages> {
+    const Lsn snapshot = Lsn::FromValue(version.snapshot_lsn());
+    HEXAD_ASSIGN_OR_RETURN(CopyPointer copy, volume_service_.FindVersion(version));
+    ExportedPages result =
+        SelectChangedPages(*copy, changed_after, snapshot, first_page, store_.GetOptions().batch_page_count);
+    if (result.indexes.empty()) return result;
+    throttle_.WaitForBudget(result.indexes.size() * kPageBytes);
+    HEXAD_ASSIGN_OR_RETURN(copy, volume_service_.FindVersion(version));
+    HEXAD_ASSIGN_OR_RETURN(result.pages, ReadPages(store_, *copy, result.indexes, snapshot));
+    return result;
+  };
+  absl::StatusOr<ExportedPages> result;
+  RunOnLoop(main_loop_, [&] { result = read_pages(); });
+  return result;
 }
 
 absl::Status CopyExchange::ImportPages(SegmentId segment, uint64_t copy_id, ChainPoint base, CopySource& source) {

@@ -1,5 +1,6 @@
 hexad_add_test(storage_test
   SOURCES
+    copy_exchange_test.cc
     damaged_files_test.cc
     disk_errors_test.cc
     disk_space_test.cc

@@ -53,6 +53,7 @@ void TestCluster::RunNode(size_t node, Environment& environment) {
   metadata::ClusterStore cluster_store(simulator_.GetKeyValueStore().GetClient(GetMachine(node)));
   StorageNode process(environment, cluster_store, options);
   nodes_[node].process = &process;
+  process.SetExtension([this, node](RpcServer&, CopyExchange& exchange) { nodes_[node].copy_exchange = &exchange; });
   nodes_[node].start_status = process.Start();
   simulation::SleepForever();
 }

@@ -35,6 +35,7 @@ class TestCluster {
 
   simulation::Simulator& GetSimulator() { return simulator_; }
   simulation::Machine& GetMachine(size_t node) { return *nodes_[node].machine; }
+  CopyExchange& GetCopyExchange(size_t node) { return *nodes_[node].copy_exchange; }
   StorageOptions& GetOptions() { return options_; }
   LogModel& GetModel() { return model_; }
   const pb::VolumeRecord& GetVolume() { return volume_; }
@@ -103,6 +104,7 @@ class TestCluster {
   struct Node {
     simulation::Machine* machine = nullptr;
     StorageNode* process = nullptr;
+    CopyExchange* copy_exchange = nullptr;
     std::optional<absl::Status> start_status;
     std::unique_ptr<RpcClient> client;
     std::shared_ptr<WriterStream> stream;
