@@ -36,8 +36,9 @@ def test_shards_contain_every_fault_once():
         ("tsan", ["--seed=3", "--duration=60", "--rate=500"], None),
         ("release", ["--seed=4", "--duration=60", "--rate=5000", "--proxy"], None),
         ("release", ["--seed=5", "--duration=60", "--rate=5000", "--log-nodes"], None),
+        ("release", ["--seed=6", "--duration=20", "--rate=2000", "--restores=2"], None),
     ],
-    ids=[*(f"release-{shard.number}" for shard in SHARDS), "asan", "tsan", "proxy", "log-nodes"],
+    ids=[*(f"release-{shard.number}" for shard in SHARDS), "asan", "tsan", "proxy", "log-nodes", "restores"],
 )
 @pytest.mark.timeout(1800)
 def test_promises_hold_under_faults(preset, flags, shard, tmp_path):
