@@ -63,6 +63,7 @@ struct PageTransfer::Job {
   // Its stripes are those that no fiber has taken, or that were returned after a failure.
   TransferPlan plan;
   size_t running_count = 0;
+  uint64_t stored_bytes = 0;
   ConditionVariable stripe_condition;
   // The source of the fastest reply, unless it has failed since, and the time that a full stripe takes at that rate.
   const Peer* fastest_peer = nullptr;
@@ -113,6 +114,7 @@ class PageTransfer::StripeSource final : public CopySource {
     job_.stripe_condition.NotifyAll();
     if (status.ok()) {
       transfer_.fetched_bytes_ += stripe_bytes_;
+      job_.stored_bytes += stripe_bytes_;
       job_.copy.transfer->set_copied_bytes(job_.copy.transfer->copied_bytes() + full_stripe_bytes_);
       return;
     }
@@ -248,8 +250,8 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   const bool is_complete = is_stored && has_all_stripes;
   if (is_complete) {
     copy.transfer_completion_time = GetTime();
-    spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms", copy.segment,
-                 job.plan.new_base.lsn, sources.size(), (GetTime() - start_time) / 1ms);
+    spdlog::info("segment {}: transferred the pages up to {} from {} peers in {} ms: {} bytes", copy.segment,
+                 job.plan.new_base.lsn, sources.size(), (GetTime() - start_time) / 1ms, job.stored_bytes);
   } else {
     RecordProbe("storage.transfer_interrupted");
     if (is_stored && copy.damaged_pages.empty()) copy.unfinished_transfer = std::move(job.plan);
