@@ -25,6 +25,7 @@ from .outage_scenarios import measure_outages
 from .results import Result, format_table, plot_latency, write_json
 from .schema_scenarios import measure_foreign_key, measure_identity_keys, measure_online_index, measure_outbox
 from .segment_scenarios import measure_full_segment_repair, measure_segment_repair
+from .verify_scenarios import measure_verification
 
 SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "floor": throughput_scenarios.measure_floor,
@@ -40,6 +41,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "full-segment": measure_full_segment_repair,
     "backup": measure_backup,
     "restore": measure_restore,
+    "verify": measure_verification,
     "hot": throughput_scenarios.measure_hot_account,
     "redo": throughput_scenarios.measure_redo,
     "cache": peer_scenarios.measure_small_cache,

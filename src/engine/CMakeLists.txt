@@ -39,6 +39,7 @@ hexad_add_library(engine
     locks/tree_lock_queue.cc
     locks/tree_locks.cc
     maintenance/cache_warmer.cc
+    maintenance/leaf_batch.cc
     maintenance/maintenance_worker.cc
     maintenance/node_merger.cc
     maintenance/page_read_queue.cc

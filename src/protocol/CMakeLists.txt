@@ -9,6 +9,7 @@ hexad_add_library(protocol
     distribution_batch.cc
     log_batch.cc
     log_only_base.cc
+    page_outline.cc
     partial_page.cc
     quorum.cc
     read_batch.cc

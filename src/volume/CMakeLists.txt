@@ -28,6 +28,7 @@ hexad_add_library(volume
     reader/batch_reader.cc
     reader/copy_selector.cc
     reader/copy_verifier.cc
+    reader/outline_reader.cc
     reader/page_reader.cc
     reader/verification_service.cc
     reader/pending_reads.cc

@@ -17,6 +17,7 @@
 #include "volume/failover/election.h"
 #include "volume/failover/writer_term.h"
 #include "volume/reader/batch_reader.h"
+#include "volume/reader/outline_reader.h"
 #include "volume/reader/page_reader.h"
 #include "volume/replica/log_service.h"
 #include "volume/replica/redo_follower.h"
@@ -139,6 +140,12 @@ class ClusterVolume final : public Volume {
     }
     if (loop == nullptr) loop = state_.topology.GetCallLoops().front();
     loop->Post([callback = std::move(callback)]() mutable { callback(false); });
+  }
+
+  void ReadOutlines(std::span<const PageId> page_ids, Lsn snapshot, OutlineVisitor visit) override {
+    if (CheckCanSuspend().ok() && WaitForPosition(snapshot, GetTime() + state_.options.silence_timeout).ok()) {
+      outline_reader_.ReadOutlines(page_ids, snapshot, visit);
+    }
   }
 
   absl::Status CheckWriteAvailability() override {
@@ -369,6 +376,7 @@ class ClusterVolume final : public Volume {
   VolumeListener* listener_ = nullptr;
   bool is_likely_successor_ = false;
   ReadCounters read_counters_;
+  OutlineReader outline_reader_{state_};
   PageReader page_reader_{state_, read_counters_};
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;

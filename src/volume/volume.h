@@ -7,7 +7,9 @@
 #include <string>
 
 #include "absl/functional/any_invocable.h"
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "protocol/page_outline.h"
 #include "protocol/read_batch.h"
 #include "protocol/redo_record.h"
 #include "protocol/snapshot_list.h"
@@ -97,6 +99,8 @@ class Volume {
  public:
   // Runs on any loop, and must not suspend.
   using ReadCallback = absl::AnyInvocable<void(bool is_valid)>;
+  // Runs on the caller's loop, and must not suspend. `index` is that of the page's id.
+  using OutlineVisitor = absl::FunctionRef<void(size_t index, const PageOutline& outline)>;
 
   virtual ~Volume() = default;
 
@@ -133,6 +137,11 @@ class Volume {
   // that has no loop it fails, and `callback` runs on one of the volume's.
   virtual void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                          ReadCallback callback) = 0;
+
+  // For an engine's check of its structures: has the storage nodes check pages of keyed cells as of `snapshot`, so that
+  // only their outlines cross the network. Visits each page at most once, in any order. It omits a page that has no
+  // outline, or that a few copies have not served: use ReadPage then. Suspends.
+  virtual void ReadOutlines(std::span<const PageId> /*page_ids*/, Lsn /*snapshot*/, OutlineVisitor /*visit*/) {}
 
   // The methods below are for the writer only.
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "fuzz/fuzzer.h"
+#include "protocol/page_outline.h"
 #include "protocol/read_batch.h"
 #include "protocol/redo_operations.h"
 
@@ -77,6 +78,18 @@ TEST(CellReadFuzzTest, DecodesResults) {
   });
 }
 
+TEST(CellReadFuzzTest, DecodesOutlines) {
+  const std::unique_ptr<Page> page = CreateSamplePage();
+  std::string operations;
+  AppendInsertCell(operations, 1, "\3h flagged");
+  ASSERT_TRUE(ApplyOperations(operations, *page));
+  fuzz::RunFuzzer({EncodePageOutline(*page)}, kIterationCount, [](std::string_view input) {
+    std::optional<PageOutline> outline = DecodePageOutline(input);
+    while (outline && !outline->flagged_cells.empty()) EXPECT_TRUE(ConsumeFlaggedCell(outline->flagged_cells));
+    return outline.has_value();
+  });
+}
+
 // The input's first half is the start of the payload, with the slots, and its second half is the end, with the cells.
 TEST(CellReadFuzzTest, SummarizesPages) {
   constexpr size_t kSampleHalfBytes = 48;
@@ -88,6 +101,8 @@ TEST(CellReadFuzzTest, SummarizesPages) {
     const size_t half_bytes = std::min(input.size(), kPagePayloadBytes) / 2;
     input.copy(page->payload.data(), half_bytes);
     input.copy(page->payload.end() - half_bytes, half_bytes, input.size() - half_bytes);
+    const std::string outline = EncodePageOutline(*page);
+    EXPECT_EQ(DecodePageOutline(outline).has_value(), !outline.empty());
     bool has_summary = false;
     for (const std::string_view key : {std::string_view(), kPresentKey, kAbsentKey}) {
       const std::optional<PageSummary> summary = SummarizePage(*page, key);

@@ -5,7 +5,9 @@
 #include <map>
 #include <memory>
 
+#include "absl/container/node_hash_map.h"
 #include "engine/error.h"
+#include "engine/maintenance/leaf_batch.h"
 #include "engine/maintenance/page_read_queue.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -13,7 +15,15 @@
 namespace hexad::engine {
 namespace {
 
-constexpr size_t kNodesPerYield = 32;
+// In the cost of a leaf that a storage node has checked.
+constexpr size_t kPageVisitCost = 16;
+constexpr size_t kCostPerYield = 32 * kPageVisitCost;
+// A batch has this fraction of the leaves that were checked at its snapshot, so an expiry discards little work. The
+// largest has about a hundred leaves for each of 600 storage nodes.
+constexpr size_t kBatchGrowthDivisor = 8;
+constexpr size_t kMinBatchLeafCount = 256;
+constexpr size_t kMaxBatchLeafCount = 65536;
+constexpr size_t kMaxStartedBatchCount = 3;
 // Without progress in between.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
 
@@ -34,7 +44,7 @@ bool SetBit(std::string& bits, PageIndex index) {
 struct Interruption : std::exception {};
 
 // Visits the trees by id and key, and then the bitmaps, so that it can resume at another snapshot. The visit of the
-// inner nodes runs ahead of the leaves, whose reads are in progress meanwhile.
+// inner nodes runs ahead of the leaves, which the storage nodes check meanwhile.
 class Verifier {
  public:
   Verifier(Components& engine, volume::CheckMonitor* monitor)
@@ -65,18 +75,11 @@ class Verifier {
   }
 
  private:
-  struct Bounds {
-    std::string_view lower;
-    std::optional<std::string_view> upper;
-  };
-  struct QueuedLeaf {
-    PageId page_id;
-    std::string lower_bound;
-    std::optional<std::string> upper_bound;
-  };
   struct GroupAtSnapshot {
     Page bitmap;
     std::string reached_bits;
+    // Its entry in `ever_reached_bits_`.
+    std::string* ever_reached_bits = nullptr;
   };
 
   void RenewSnapshot() {
@@ -87,12 +90,15 @@ class Verifier {
 
   void DiscardSnapshotState() {
     groups_.clear();
-    queued_leaves_.clear();
+    next_batch_ = std::make_shared<LeafBatch>();
+    started_batches_.clear();
+    checked_leaf_count_ = 0;
     leaf_reads_.Clear();
   }
 
-  void CountVisit() {
-    if (++visit_count_ % kNodesPerYield != 0) return;
+  void CountVisit(size_t cost = kPageVisitCost) {
+    if ((cost_since_yield_ += cost) < kCostPerYield) return;
+    cost_since_yield_ = 0;
     Yield();
     if (monitor_ != nullptr && !monitor_->ReportProgress(page_count_)) throw Interruption();
   }
@@ -145,39 +151,83 @@ class Verifier {
     if (location.tree < current_tree_) return;
     if (std::exchange(current_tree_, location.tree) != location.tree) next_key_.clear();
     is_tree_dropped_ = state == TreeState::kDropped;
-    if (location.tree > kCatalogTree) MarkReached(location.root);
+    if (location.tree > kCatalogTree) MarkReached({&location.root, 1});
     const auto root = std::make_unique_for_overwrite<Page>();
     reader_.CopyPage(location.root, snapshot_.GetLsn(), Access::kScan, *root);
     VerifyNode(location.root, *root, {}, {});
-    while (!queued_leaves_.empty()) VerifyQueuedLeaf();
+    StartNextBatch();
+    while (!started_batches_.empty()) VerifyOldestBatch();
     ++current_tree_;
     next_key_.clear();
   }
 
-  GroupAtSnapshot& LoadGroup(PageGroup group) {
-    const auto [entry, is_new] = groups_.try_emplace(group.GetBitmapPage());
-    if (is_new) reader_.CopyPage(entry->first, snapshot_.GetLsn(), Access::kScan, entry->second.bitmap);
-    return entry->second;
+  // Reads the bitmaps of the pages' groups concurrently, because each new snapshot needs up to 75,000 at 40 TB.
+  void LoadGroups(std::span<const PageId> page_ids) {
+    std::vector<PageId> bitmap_pages;
+    for (const PageId page_id : page_ids) {
+      const PageId bitmap_page = PageGroup::FindContaining(page_id).GetBitmapPage();
+      if (groups_.try_emplace(bitmap_page).second) bitmap_pages.push_back(bitmap_page);
+    }
+    if (bitmap_pages.empty()) return;
+    PageReadQueue(engine_.volume, reader_)
+        .VisitPages(bitmap_pages, snapshot_.GetLsn(), [&](size_t index, const Page& bitmap) {
+          GroupAtSnapshot& state = groups_.at(bitmap_pages[index]);
+          state.bitmap = bitmap;
+          state.ever_reached_bits = &ever_reached_bits_[bitmap_pages[index]];
+        });
   }
 
-  void MarkReached(PageId page_id) {
-    const PageGroup group = PageGroup::FindContaining(page_id);
-    Require(page_id.segment < segment_count_ && page_id.index < pages_per_segment_ &&
-                page_id.index >= group.GetFirstAllocatableIndex(),
-            page_id, "is referred to, but cannot be allocated");
-    GroupAtSnapshot& state = LoadGroup(group);
-    Require(SetBit(state.reached_bits, page_id.index), page_id, "is reachable twice");
-    Require(IsAllocated(state.bitmap, page_id.index), page_id, "is reachable, but marked free");
-    if (SetBit(ever_reached_bits_[group.GetBitmapPage()], page_id.index)) ++page_count_;
+  void MarkReached(std::span<const PageId> page_ids) {
+    for (const PageId page_id : page_ids) {
+      Require(page_id.segment < segment_count_ && page_id.index < pages_per_segment_ &&
+                  page_id.index >= PageGroup::FindContaining(page_id).GetFirstAllocatableIndex(),
+              page_id, "is referred to, but cannot be allocated");
+    }
+    LoadGroups(page_ids);
+    for (const PageId page_id : page_ids) {
+      GroupAtSnapshot& state = groups_.at(PageGroup::FindContaining(page_id).GetBitmapPage());
+      Require(SetBit(state.reached_bits, page_id.index), page_id, "is reachable twice");
+      Require(IsAllocated(state.bitmap, page_id.index), page_id, "is reachable, but marked free");
+      if (SetBit(*state.ever_reached_bits, page_id.index)) ++page_count_;
+    }
   }
 
-  void VerifyQueuedLeaf() {
-    const QueuedLeaf leaf = std::move(queued_leaves_.front());
-    queued_leaves_.pop_front();
-    VerifyNode(leaf.page_id, *leaf_reads_.PopPage(), 0, {leaf.lower_bound, leaf.upper_bound});
+  void StartNextBatch() {
+    if (next_batch_->GetLeafCount() == 0) return;
+    if (started_batches_.size() == kMaxStartedBatchCount) VerifyOldestBatch();
+    next_batch_->StartOutlineReads(engine_.volume, snapshot_.GetLsn());
+    started_batches_.push_back(std::exchange(next_batch_, std::make_shared<LeafBatch>()));
   }
 
-  void VerifyNode(PageId page_id, const Page& node, std::optional<size_t> expected_level, Bounds bounds) {
+  // In key order, so that `next_key_` passes no leaf that is unchecked.
+  void VerifyOldestBatch() {
+    const std::shared_ptr<LeafBatch> batch = std::move(started_batches_.front());
+    started_batches_.pop_front();
+    const std::vector<LeafBatch::Leaf>& leaves = batch->WaitForLeaves();
+    size_t index = 0;
+    const auto finish_outlined_leaves = [&] {
+      for (; index < leaves.size(); ++index) {
+        const LeafBatch::Leaf& leaf = leaves[index];
+        if (!leaf.cell_count) return;
+        CountVisit(1);
+        std::string_view cells = leaf.has_overflow_cells ? batch->GetOverflowCells(index) : std::string_view();
+        while (const auto cell = ConsumeFlaggedCell(cells)) VerifyEntry(leaf.page_id, *cell);
+        FinishLeaf(leaf.bounds, *leaf.cell_count);
+      }
+    };
+    std::vector<PageId> page_ids;
+    for (const LeafBatch::Leaf& leaf : leaves) {
+      if (!leaf.cell_count) page_ids.push_back(leaf.page_id);
+    }
+    if (page_ids.size() < leaves.size()) RecordProbe("engine.verify_leaves_outlined");
+    finish_outlined_leaves();
+    leaf_reads_.VisitPages(page_ids, snapshot_.GetLsn(), [&](size_t rank, const Page& page) {
+      VerifyNode(page_ids[rank], page, 0, leaves[index++].bounds);
+      finish_outlined_leaves();
+    });
+  }
+
+  void VerifyNode(PageId page_id, const Page& node, std::optional<size_t> expected_level, KeyBounds bounds) {
     CountVisit();
     Require(IsWellFormedSlottedPage(node), page_id, "has a malformed slot array");
     Require(!expected_level || GetLevel(node) == *expected_level, page_id, "is not one level below its parent");
@@ -188,68 +238,73 @@ class Verifier {
               "has a truncated cell");
       const std::string_view key = GetCellKey(cell);
       Require(index == 0 || GetKey(node, index - 1) < key, page_id, "has keys out of order");
-      Require(key >= bounds.lower && (!bounds.upper || key < *bounds.upper), page_id,
-              "has a key outside its parent's separators");
+      Require(bounds.Contains(key), page_id, "has a key outside its parent's separators");
     }
     if (GetLevel(node) == 0) {
-      VerifyEntries(page_id, node);
-      if (bounds.upper) next_key_ = *bounds.upper;
-      expired_snapshot_count_ = 0;
+      for (size_t index = 0; index < GetCellCount(node); ++index) VerifyEntry(page_id, GetCell(node, index));
+      FinishLeaf(bounds, GetCellCount(node) - SearchCells(node, next_key_).index);
     } else {
       VerifyChildren(page_id, node, bounds);
     }
   }
 
-  void VerifyEntries(PageId page_id, const Page& leaf) {
-    for (size_t index = 0; index < GetCellCount(leaf); ++index) {
-      const LeafEntry entry = ParseLeafCell(GetCell(leaf, index));
-      if (!entry.is_overflow) continue;
-      Require(entry.value.size() > sizeof(uint32_t), page_id, "has a truncated overflow reference");
-      const OverflowPages pages = reader_.ListOverflowPages(entry.value, snapshot_.GetLsn());
-      Require(pages.data_pages.size() == (pages.value_bytes + kRawDataBytes - 1) / kRawDataBytes, page_id,
-              "has an overflow reference whose size does not match its pages");
-      for (const PageId overflow_page : pages.list_pages) MarkReached(overflow_page);
-      for (const PageId overflow_page : pages.data_pages) MarkReached(overflow_page);
-    }
-    if (current_tree_ != kDirectoryTree && !is_tree_dropped_) {
-      entry_count_ += GetCellCount(leaf) - SearchCells(leaf, next_key_).index;
-    }
+  void VerifyEntry(PageId page_id, std::string_view cell) {
+    const LeafEntry entry = ParseLeafCell(cell);
+    if (!entry.is_overflow) return;
+    Require(entry.value.size() > sizeof(uint32_t), page_id, "has a truncated overflow reference");
+    const OverflowPages pages = reader_.ListOverflowPages(entry.value, snapshot_.GetLsn());
+    Require(pages.data_pages.size() == (pages.value_bytes + kRawDataBytes - 1) / kRawDataBytes, page_id,
+            "has an overflow reference whose size does not match its pages");
+    MarkReached(pages.list_pages);
+    MarkReached(pages.data_pages);
   }
 
-  void VerifyChildren(PageId page_id, const Page& node, Bounds bounds) {
+  // `new_entry_count` of its entries are at or above `next_key_`.
+  void FinishLeaf(KeyBounds bounds, size_t new_entry_count) {
+    if (current_tree_ != kDirectoryTree && !is_tree_dropped_) entry_count_ += new_entry_count;
+    if (bounds.upper) next_key_ = *bounds.upper;
+    expired_snapshot_count_ = 0;
+    ++checked_leaf_count_;
+  }
+
+  void VerifyChildren(PageId page_id, const Page& node, KeyBounds bounds) {
     const size_t cell_count = GetCellCount(node);
     // Freeing a dropped tree empties its inner nodes.
     Require(cell_count == 0 ? is_tree_dropped_ : GetKey(node, 0) == bounds.lower, page_id,
             "does not start at its parent's separator");
-    for (size_t index = 0; index < cell_count; ++index) MarkReached(GetChild(node, index));
+    std::vector<PageId> children(cell_count);
+    for (size_t index = 0; index < cell_count; ++index) children[index] = GetChild(node, index);
+    MarkReached(children);
     size_t first_index = 0;
     while (first_index + 1 < cell_count && GetKey(node, first_index + 1) <= next_key_) ++first_index;
-    std::vector<PageId> children;
-    for (size_t index = first_index; index < cell_count; ++index) children.push_back(GetChild(node, index));
-    const auto get_bounds = [&](size_t child_index) {
-      const size_t index = first_index + child_index;
-      return Bounds{GetKey(node, index), index + 1 < cell_count ? GetKey(node, index + 1) : bounds.upper};
-    };
     if (GetLevel(node) > 1) {
       PageReadQueue(engine_.volume, reader_)
-          .VisitPages(children, snapshot_.GetLsn(), [&](size_t index, const Page& child) {
-            VerifyNode(children[index], child, GetLevel(node) - 1, get_bounds(index));
-          });
+          .VisitPages(
+              std::span(children).subspan(first_index), snapshot_.GetLsn(), [&](size_t rank, const Page& child) {
+                const size_t index = first_index + rank;
+                VerifyNode(children[index], child, GetLevel(node) - 1, GetChildBounds(node, index, bounds.upper));
+              });
       return;
     }
-    for (size_t index = 0; index < children.size(); ++index) {
-      if (leaf_reads_.IsFull()) VerifyQueuedLeaf();
-      const auto [lower, upper] = get_bounds(index);
-      queued_leaves_.push_back({children[index], std::string(lower), std::optional<std::string>(upper)});
-      leaf_reads_.PushPage(children[index], snapshot_.GetLsn());
+    const auto parent = std::make_shared<const LeafParent>(LeafParent{node, std::optional<std::string>(bounds.upper)});
+    for (size_t index = first_index; index < cell_count; ++index) {
+      // An outline cannot count the entries from `next_key_` on. A cached page is checked, since queries use that.
+      const bool is_resumed = index == first_index && GetKey(node, index) < next_key_;
+      next_batch_->AddLeaf(parent, index, !is_resumed && engine_.pool.FindFrame(children[index]) == nullptr);
+      if (next_batch_->GetLeafCount() >=
+          std::clamp(checked_leaf_count_ / kBatchGrowthDivisor, kMinBatchLeafCount, kMaxBatchLeafCount)) {
+        StartNextBatch();
+      }
     }
   }
 
   // A page that was allocated after the first snapshot may belong to keys that had already been visited. Any other has
   // belonged to the same keys throughout, so it must have been reached.
   void VerifyBitmap(PageGroup group) {
-    const Page& bitmap = LoadGroup(group).bitmap;
-    std::string& bits = ever_reached_bits_[group.GetBitmapPage()];
+    const PageId bitmap_page = group.GetBitmapPage();
+    LoadGroups({&bitmap_page, 1});
+    const Page& bitmap = groups_.at(bitmap_page).bitmap;
+    std::string& bits = ever_reached_bits_[bitmap_page];
     bits.resize(kRawDataBytes);
     CountVisit();
     if (bits == GetRawData(bitmap)) return;
@@ -280,10 +335,12 @@ class Verifier {
 
   // For the current snapshot. Groups are keyed by their bitmap page.
   uint32_t segment_count_ = 0;
-  std::map<PageId, GroupAtSnapshot> groups_;
+  absl::node_hash_map<PageId, GroupAtSnapshot> groups_;
   bool is_tree_dropped_ = false;
-  // The same leaves, in key order.
-  std::deque<QueuedLeaf> queued_leaves_;
+  // In key order. The next batch follows them.
+  std::deque<std::shared_ptr<LeafBatch>> started_batches_;
+  std::shared_ptr<LeafBatch> next_batch_;
+  size_t checked_leaf_count_ = 0;
   PageReadQueue leaf_reads_{engine_.volume, reader_};
 
   // Where to resume.
@@ -292,10 +349,10 @@ class Verifier {
   bool are_trees_verified_ = false;
   uint32_t next_group_index_ = 0;
 
-  std::map<PageId, std::string> ever_reached_bits_;
+  absl::node_hash_map<PageId, std::string> ever_reached_bits_;
   size_t live_tree_count_ = 0;
   size_t dropped_tree_count_ = 0;
-  uint64_t visit_count_ = 0;
+  size_t cost_since_yield_ = 0;
   uint64_t page_count_ = 0;
   uint64_t entry_count_ = 0;
 };

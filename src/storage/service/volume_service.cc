@@ -6,6 +6,7 @@
 
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
+#include "protocol/page_outline.h"
 #include "protocol/read_batch.h"
 #include "runtime/fiber.h"
 #include "storage/pages/cleaning_policy.h"
@@ -244,6 +245,7 @@ absl::Status VolumeService::ExecuteDigestRequest(const pb::DigestPagesRequest& r
   if (request.has_file_check_position()) {
     return RunVerificationStep([&] { return CheckFiles(request.file_check_position(), reply); });
   }
+  if (!request.outline_queries().empty()) return RunVerificationStep([&] { return OutlinePages(request, reply); });
   HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(request.version()));
   const PageIndex page_limit = GetWrittenPageLimit(*copy);
   if (request.first_page_index() >= page_limit) return absl::OkStatus();
@@ -303,19 +305,58 @@ absl::Status VolumeService::DigestPages(const pb::DigestPagesRequest& request, P
   return absl::OkStatus();
 }
 
-absl::Status VolumeService::DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
-                                        std::span<std::optional<uint32_t>> digests) {
+absl::StatusOr<std::vector<Page>> VolumeService::ReadVersion(const pb::SegmentVersion& version,
+                                                             std::span<const PageIndex> indexes) {
   Yield();
   // The copy may have failed or been removed during the previous read.
   HEXAD_ASSIGN_OR_RETURN(const CopyPointer copy, FindVersion(version));
+  return ReadPages(store_, *copy, indexes, Lsn::FromValue(version.snapshot_lsn()));
+}
+
+absl::Status VolumeService::DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
+                                        std::span<std::optional<uint32_t>> digests) {
   std::vector<PageIndex> indexes(digests.size());
   std::iota(indexes.begin(), indexes.end(), first_index);
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages,
-                         ReadPages(store_, *copy, indexes, Lsn::FromValue(version.snapshot_lsn())));
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadVersion(version, indexes));
   for (size_t index = 0; index < pages.size(); ++index) {
     HEXAD_RETURN_IF_ERROR(CheckPage(version, indexes[index], pages[index]));
     // Page::checksum and Page::reserved are always zero here.
     if (pages[index].lsn != Lsn()) digests[index] = ComputeChecksum(GetPageBytes(pages[index]));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status VolumeService::OutlinePages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply) {
+  struct Batch {
+    const pb::SegmentVersion& version;
+    std::span<const PageIndex> indexes;
+    size_t first_rank;
+  };
+  std::vector<Batch> batches;
+  size_t page_count = 0;
+  for (const pb::DigestPagesRequest::OutlineQuery& query : request.outline_queries()) {
+    for (std::span rest(query.page_indexes().data(), query.page_indexes_size()); !rest.empty();) {
+      const size_t size = std::min(rest.size(), options_.batch_page_count);
+      batches.push_back({query.version(), rest.first(size), std::exchange(page_count, page_count + size)});
+      rest = rest.subspan(size);
+    }
+  }
+  if (page_count > kMaxOutlineCount) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "outline_queries has {} pages, but the limit is {}",
+                     page_count, kMaxOutlineCount);
+  }
+  std::vector<std::string> outlines(page_count);
+  RunConcurrently(batches.size(), batches.size(), [&](size_t batch_index) {
+    const auto& [version, indexes, first_rank] = batches[batch_index];
+    const absl::StatusOr<std::vector<Page>> pages = ReadVersion(version, indexes);
+    for (size_t index = 0; pages.ok() && index < indexes.size(); ++index) {
+      const Page& page = (*pages)[index];
+      if (CheckPage(version, indexes[index], page).ok()) outlines[first_rank + index] = EncodePageOutline(page);
+    }
+  });
+  for (const std::string& outline : outlines) {
+    reply.add_outline_sizes(outline.size());
+    *reply.mutable_outlines() += outline;
   }
   return absl::OkStatus();
 }

@@ -50,6 +50,9 @@ class VolumeService {
   absl::Status RunVerificationStep(absl::FunctionRef<absl::Status()> work);
   absl::Status CheckFiles(pb::FileCheckPosition position, pb::DigestPagesReply& reply);
   absl::Status DigestPages(const pb::DigestPagesRequest& request, PageIndex page_limit, pb::DigestPagesReply& reply);
+  absl::Status OutlinePages(const pb::DigestPagesRequest& request, pb::DigestPagesReply& reply);
+  // From the disk. The pages have yet to pass CheckPage. Suspends.
+  absl::StatusOr<std::vector<Page>> ReadVersion(const pb::SegmentVersion& version, std::span<const PageIndex> indexes);
   // Sets the digest of each written page from `first_index` on. Suspends.
   absl::Status DigestBatch(const pb::SegmentVersion& version, PageIndex first_index,
                            std::span<std::optional<uint32_t>> digests);

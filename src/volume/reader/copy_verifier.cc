@@ -24,6 +24,7 @@ constexpr Duration kCopyTimeout = 30s;
 // connection to a briefly paused node, which then executes each request twice.
 constexpr Duration kProbeDelay = 10s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kDistributionPollPeriod = 10ms;
 // For one range of pages.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
 
@@ -31,14 +32,6 @@ constexpr size_t kMaxExpiredSnapshotCount = 8;
 using Digests = std::vector<std::pair<PageIndex, uint32_t>>;
 
 MemberSet GetFullVoters(const Route& route) { return route.rule.GetVoters() & route.rule.GetFullCopies(); }
-
-std::vector<size_t> ListFullVoters(const Route& route) {
-  std::vector<size_t> members;
-  for (MemberSet rest = GetFullVoters(route); rest != 0; rest &= rest - 1) {
-    members.push_back(static_cast<size_t>(std::countr_zero(rest)));
-  }
-  return members;
-}
 
 // RpcClient replaces a silent connection only when a call expires. A cheap call with a short timeout does that, and
 // unlike a repetition of `request`, it adds no work for a slow node.
@@ -260,6 +253,22 @@ class CopyVerifier {
 };
 
 }  // namespace
+
+std::vector<size_t> ListFullVoters(const Route& route) {
+  std::vector<size_t> members;
+  for (MemberSet rest = GetFullVoters(route); rest != 0; rest &= rest - 1) {
+    members.push_back(static_cast<size_t>(std::countr_zero(rest)));
+  }
+  return members;
+}
+
+bool WaitUntilReadable(const VolumeState& state, Lsn lsn, TimePoint deadline) {
+  while (state.tail_index.GetReadableLsn(lsn) < lsn) {
+    if (GetTime() >= deadline) return false;
+    Sleep(kDistributionPollPeriod);
+  }
+  return true;
+}
 
 absl::Status CompareCopies(VolumeState& state, uint64_t run_id, const std::function<Lsn()>& acquire_snapshot,
                            const std::function<bool()>& is_interrupted, pb::VerifyReply& progress,

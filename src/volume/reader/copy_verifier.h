@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "protocol/server.pb.h"
 #include "volume/volume_state.h"
@@ -16,6 +17,12 @@ inline constexpr PageIndex kEndOfSegment = UINT32_MAX;
 using DamageReports = std::map<std::string, std::string>;
 // Of a verification that has found nothing but damaged files. No data is lost, as the nodes repair those.
 inline constexpr absl::StatusCode kDamagedFilesCode = absl::StatusCode::kInternal;
+
+// Their member indexes.
+std::vector<size_t> ListFullVoters(const Route& route);
+
+// Suspends until the segments' copies alone can serve the durable `lsn`. Returns false at `deadline`.
+bool WaitUntilReadable(const VolumeState& state, Lsn lsn, TimePoint deadline);
 
 // Compares every page of every full voter, on all nodes at once, and waits a while for copies that are behind or under
 // repair. Then has those nodes check their other files. Adds the damage that either finds to `damage_reports`. Returns

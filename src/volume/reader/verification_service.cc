@@ -11,7 +11,6 @@ namespace hexad::volume {
 namespace {
 
 constexpr Duration kReplyPeriod = 1s;
-constexpr Duration kDistributionPollPeriod = 10ms;
 // Without a request for this long, a run pauses.
 constexpr Duration kInterruptionTimeout = 5s;
 // A paused run holds three bits for each page of the volume. It also ends when another starts.
@@ -117,10 +116,7 @@ absl::Status VerificationService::CompareRemainingCopies(Run& run) {
   };
   // The copies can be compared only up to the readable LSN. It should cover the commits before the request. The
   // snapshot is chosen after this wait, and renewed without one, since the wait can exceed a snapshot's lifetime.
-  const Lsn commit_lsn = state_.commit_lsn.GetLsn();
-  const TimePoint deadline = GetTime() + state_.options.silence_timeout;
-  while (state_.tail_index.GetReadableLsn(commit_lsn) < commit_lsn && GetTime() < deadline)
-    Sleep(kDistributionPollPeriod);
+  WaitUntilReadable(state_, state_.commit_lsn.GetLsn(), GetTime() + state_.options.silence_timeout);
   const auto acquire_snapshot = [&] {
     // If the read point passes it before it is held, the comparison takes that for an expiry.
     hold_snapshot(state_.tail_index.GetReadableLsn(state_.commit_lsn.GetLsn()));

@@ -50,7 +50,7 @@ hexad_add_test(simulated_cluster_test
           log_recovery_test.cc
           outage_pause_test.cc
           long_snapshot_test.cc
-          verification_progress_test.cc
+          page_outline_test.cc verification_progress_test.cc
           membership_announcement_test.cc
           quorum_known_issues_test.cc volume_known_issues_test.cc
   LIBRARIES hexad_simulated_cluster)

@@ -32,6 +32,9 @@ class ObservedVolume : public volume::Volume {
                  ReadCallback callback) override {
     target_.StartRead(page_id, query, min_snapshot, page, std::move(callback));
   }
+  void ReadOutlines(std::span<const PageId> page_ids, Lsn snapshot, OutlineVisitor visit) override {
+    target_.ReadOutlines(page_ids, snapshot, visit);
+  }
   absl::Status CheckWriteAvailability() override { return target_.CheckWriteAvailability(); }
   absl::Status CheckSpace() override { return target_.CheckSpace(); }
   absl::Status AdmitWrite(TimePoint deadline) override { return target_.AdmitWrite(deadline); }

@@ -255,6 +255,19 @@ void MemoryVolume::StartRead(PageId page_id, const std::optional<CellQuery>& que
   });
 }
 
+void MemoryVolume::ReadOutlines(std::span<const PageId> page_ids, Lsn snapshot, OutlineVisitor visit) {
+  RunConcurrently(page_ids.size(), kMaxOutlineCount, [&](size_t index) {
+    const auto page = std::make_unique<Page>();
+    if (!ReadPage(page_ids[index], snapshot, *page, GetTime() + 5s).ok()) return;
+    const std::string encoded = EncodePageOutline(*page);
+    const std::optional<PageOutline> outline = DecodePageOutline(encoded);
+    if (!outline) return;
+    visit(index, *outline);
+    const std::scoped_lock lock(storage_.mutex_);
+    ++storage_.statistics_.outline_count;
+  });
+}
+
 absl::Status MemoryVolume::CheckWriteAvailability() {
   if (is_deposed_) return absl::UnavailableError("this server is no longer the writer");
   if (storage_.are_writes_refused_) return absl::UnavailableError("segment 0 has fewer than four reachable copies");

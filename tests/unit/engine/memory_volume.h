@@ -28,6 +28,8 @@ struct MemoryStorageStatistics {
   size_t record_count = 0;
   size_t operation_bytes = 0;
   size_t page_read_count = 0;
+  // The part of those that left an outline.
+  size_t outline_count = 0;
   // Distinct pages ever written.
   size_t page_count = 0;
 };
@@ -125,6 +127,7 @@ class MemoryVolume final : public Volume {
   absl::Status ReadPage(PageId page_id, Lsn snapshot, Page& page, TimePoint deadline) override;
   void StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                  ReadCallback callback) override;
+  void ReadOutlines(std::span<const PageId> page_ids, Lsn snapshot, OutlineVisitor visit) override;
   absl::Status CheckWriteAvailability() override;
   absl::Status CheckSpace() override {
     return storage_.is_space_low_ ? absl::ResourceExhaustedError("low on disk space") : absl::OkStatus();

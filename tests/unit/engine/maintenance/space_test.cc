@@ -450,7 +450,35 @@ TEST_F(SpaceTest, VerificationFindsDamageBelowTheRoot) {
     EXPECT_THAT(verify_with_bytes(PageGroup::FindContaining(last_leaf).GetBitmapPage(),
                                   kRawDataOffset + GetBitmapByteIndex(last_leaf.index), std::string(1, '\0')),
                 HasSubstr("is reachable, but marked free"));
+
+    // A leaf with both bounds, whose last entry has overflow pages.
+    const PageId leaf_id = GetChild(node, 1);
+    const std::string last_key(GetKey(ReadStoredPage(leaf_id), GetCellCount(ReadStoredPage(leaf_id)) - 1));
+    writer->Run([&](Transaction& transaction) { transaction.Put(tree, last_key, std::string(20'000, 'v')); });
+    const Page inner_leaf = ReadStoredPage(leaf_id);
+    const LeafEntry entry = ParseLeafCell(GetCell(inner_leaf, GetCellCount(inner_leaf) - 1));
+    ASSERT_TRUE(entry.is_overflow);
+    const auto verify_with_leaf_bytes = [&](const char* position, std::string_view bytes) {
+      return verify_with_bytes(leaf_id, get_offset(inner_leaf, position), bytes);
+    };
+    EXPECT_THAT(verify_with_leaf_bytes(entry.key.data(), MakeKey(99'999)),
+                HasSubstr("outside its parent's separators"));
+    EXPECT_THAT(verify_with_leaf_bytes(GetKey(inner_leaf, 2).data(), GetKey(inner_leaf, 1)),
+                HasSubstr("has keys out of order"));
+    EXPECT_THAT(verify_with_bytes(leaf_id, kSlotArrayOffset, "\xff\xff"), HasSubstr("has a malformed slot array"));
+    // The longer key leaves one byte of the stamp.
+    const size_t key_bytes = GetCell(inner_leaf, 1).size() - kMaxCellHeaderBytes - 1;
+    const std::string header{static_cast<char>(key_bytes << 1 | 0x80), static_cast<char>(key_bytes >> 6)};
+    EXPECT_THAT(verify_with_leaf_bytes(GetCell(inner_leaf, 1).data(), header + std::string(GetKey(inner_leaf, 1))),
+                HasSubstr("has a truncated cell"));
+    EXPECT_THAT(verify_with_leaf_bytes(entry.value.data() + 1, "\x01"), HasSubstr("size does not match its pages"));
+    EXPECT_THAT(verify_with_leaf_bytes(entry.value.data() + sizeof(uint32_t), EncodePageId(last_leaf)),
+                HasSubstr("is reachable twice"));
+
+    const volume::MemoryStorageStatistics before = storage->GetStatistics();
     EXPECT_THAT(writer->VerifyContents(), HasSubstr("100000 entries"));
+    const volume::MemoryStorageStatistics after = storage->GetStatistics();
+    EXPECT_GT(after.outline_count - before.outline_count, (after.page_read_count - before.page_read_count) * 0.97);
   });
 }
 
