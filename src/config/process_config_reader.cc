@@ -110,8 +110,8 @@ void ReadStorageOptions(TableReader& table, const MachineResources& machine, Pro
   table.ReadSize("disk_reserve", options.disk_reserve_bytes, 64 * kMebibyte);
   table.ReadSize("repair_rate_under_load", options.loaded_transfer_bytes_per_second, kMebibyte);
   table.ReadSize("min_repair_rate", options.min_transfer_bytes_per_second, kMebibyte);
-  // One loop moves about 0.7 GB/s, so six fill a link of 25 Gbit/s. A log node transfers no pages.
-  options.transfer_loop_count = options.is_log_node ? 1 : std::clamp<size_t>(machine.core_count / 2, 1, 6);
+  // One loop moves about 0.4 GB/s, so eight fill a link of 25 Gbit/s. A log node transfers no pages.
+  options.transfer_loop_count = options.is_log_node ? 1 : std::clamp<size_t>(machine.core_count / 2, 1, 8);
   table.ReadDuration("scrub_period", options.scrub_period);
   options.page_cache_bytes = std::min({options.redo_memory_bytes, machine.memory_bytes / 4, 8 * kGibibyte});
   table.ReadSize("page_cache_size", options.page_cache_bytes, 0);
