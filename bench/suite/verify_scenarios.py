@@ -31,7 +31,6 @@ def run_verification(context: Context, entry_count: int) -> Result:
         run_generator(context, cluster, "load", None, accounts=1000, live_entries=0, initial_entries=entry_count,
                       rate=100, connections=1, warmup=0, duration=1)
         restart_with_cache(cluster, CACHE_BYTES)
-        cluster.wait_until_materialized()
         pid = cluster.get_pid(cluster.wait_for_writer())
         assert pid is not None
         initial_cpu_ns = read_thread_cpu_ns(pid)
