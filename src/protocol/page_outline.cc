@@ -1,6 +1,7 @@
 #include "protocol/page_outline.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/encoding.h"
 #include "protocol/keyed_cell.h"

@@ -37,8 +37,8 @@ const std::vector<LeafBatch::Leaf>& LeafBatch::WaitForLeaves() {
 void LeafBatch::CheckOutline(size_t index, const PageOutline& outline) {
   Leaf& leaf = leaves_[index];
   if (outline.engine_header[kLevelOffset - kEngineHeaderOffset] != 0) return;
-  if (outline.cell_count > 0 && (outline.min_value_bytes < sizeof(Stamp) || !leaf.bounds.Contains(outline.first_key) ||
-                                 !leaf.bounds.Contains(outline.last_key))) {
+  if (outline.cell_count > 0 && (outline.min_value_bytes < sizeof(Stamp) || outline.first_key < leaf.bounds.lower ||
+                                 !leaf.bounds.IsBelowUpper(outline.last_key))) {
     return;
   }
   leaf.cell_count = outline.cell_count;

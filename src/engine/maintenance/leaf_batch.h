@@ -14,7 +14,7 @@ namespace hexad::engine {
 
 // The keys that a node may hold, by its parent's separators.
 struct KeyBounds {
-  [[nodiscard]] bool Contains(std::string_view key) const { return key >= lower && (!upper || key < *upper); }
+  [[nodiscard]] bool IsBelowUpper(std::string_view key) const { return !upper || key < *upper; }
 
   std::string_view lower;
   std::optional<std::string_view> upper;

@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 
-#include "absl/container/node_hash_map.h"
 #include "engine/error.h"
 #include "engine/maintenance/leaf_batch.h"
 #include "engine/maintenance/page_read_queue.h"
@@ -27,14 +26,16 @@ constexpr size_t kMaxStartedBatchCount = 3;
 // Without progress in between.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
 
+[[noreturn]] void ThrowFault(PageId page_id, std::string_view fault) {
+  throw Error(sql_state::kDataCorrupted, "page {} of segment {} {}", page_id.index, page_id.segment, fault);
+}
+
 void Require(bool condition, PageId page_id, std::string_view fault) {
-  if (!condition)
-    throw Error(sql_state::kDataCorrupted, "page {} of segment {} {}", page_id.index, page_id.segment, fault);
+  if (!condition) ThrowFault(page_id, fault);
 }
 
 // Sets the bit of the page at `index` in the raw data of a bitmap. Returns false if it was already set.
 bool SetBit(std::string& bits, PageIndex index) {
-  bits.resize(kRawDataBytes);
   char& byte = bits[GetBitmapByteIndex(index)];
   const bool was_clear = (byte & GetBitmapMask(index)) == 0;
   byte |= GetBitmapMask(index);
@@ -77,19 +78,24 @@ class Verifier {
  private:
   struct GroupAtSnapshot {
     Page bitmap;
-    std::string reached_bits;
-    // Its entry in `ever_reached_bits_`.
-    std::string* ever_reached_bits = nullptr;
+    // The pages that are free or have been reached, so that a leaf costs one cache miss here.
+    std::string excluded_bits;
+  };
+  struct Group {
+    std::unique_ptr<GroupAtSnapshot> at_snapshot;
+    // Empty until its first bitmap is loaded.
+    std::string ever_reached_bits;
   };
 
   void RenewSnapshot() {
     snapshot_.Acquire(context_.loop);
     segment_count_ = engine_.volume.GetSegmentCount();
+    groups_.resize(size_t{segment_count_} * groups_per_segment_);
     DiscardSnapshotState();
   }
 
   void DiscardSnapshotState() {
-    groups_.clear();
+    for (Group& group : groups_) group.at_snapshot = nullptr;
     next_batch_ = std::make_shared<LeafBatch>();
     started_batches_.clear();
     checked_leaf_count_ = 0;
@@ -108,9 +114,8 @@ class Verifier {
     try {
       if (!are_trees_verified_) VerifyRemainingTrees();
       are_trees_verified_ = true;
-      const uint32_t group_count = PageGroup::CountPerSegment(pages_per_segment_);
-      for (; next_group_index_ < segment_count_ * group_count; ++next_group_index_) {
-        VerifyBitmap({next_group_index_ / group_count, next_group_index_ % group_count});
+      for (; next_group_index_ < groups_.size(); ++next_group_index_) {
+        VerifyBitmap({next_group_index_ / groups_per_segment_, next_group_index_ % groups_per_segment_});
         expired_snapshot_count_ = 0;
       }
       return true;
@@ -161,19 +166,26 @@ class Verifier {
     next_key_.clear();
   }
 
+  Group& GetGroup(PageId page_id) {
+    return groups_[size_t{page_id.segment} * groups_per_segment_ + PageGroup::FindContaining(page_id).number];
+  }
+
   // Reads the bitmaps of the pages' groups concurrently, because each new snapshot needs up to 75,000 at 40 TB.
   void LoadGroups(std::span<const PageId> page_ids) {
     std::vector<PageId> bitmap_pages;
     for (const PageId page_id : page_ids) {
-      const PageId bitmap_page = PageGroup::FindContaining(page_id).GetBitmapPage();
-      if (groups_.try_emplace(bitmap_page).second) bitmap_pages.push_back(bitmap_page);
+      Group& group = GetGroup(page_id);
+      if (group.at_snapshot != nullptr) continue;
+      group.at_snapshot = std::make_unique<GroupAtSnapshot>();
+      group.ever_reached_bits.resize(kRawDataBytes);
+      bitmap_pages.push_back(PageGroup::FindContaining(page_id).GetBitmapPage());
     }
     if (bitmap_pages.empty()) return;
     PageReadQueue(engine_.volume, reader_)
         .VisitPages(bitmap_pages, snapshot_.GetLsn(), [&](size_t index, const Page& bitmap) {
-          GroupAtSnapshot& state = groups_.at(bitmap_pages[index]);
-          state.bitmap = bitmap;
-          state.ever_reached_bits = &ever_reached_bits_[bitmap_pages[index]];
+          GroupAtSnapshot& state = *GetGroup(bitmap_pages[index]).at_snapshot;
+          state = {bitmap, std::string(GetRawData(bitmap))};
+          for (char& byte : state.excluded_bits) byte = static_cast<char>(~byte);
         });
   }
 
@@ -185,10 +197,12 @@ class Verifier {
     }
     LoadGroups(page_ids);
     for (const PageId page_id : page_ids) {
-      GroupAtSnapshot& state = groups_.at(PageGroup::FindContaining(page_id).GetBitmapPage());
-      Require(SetBit(state.reached_bits, page_id.index), page_id, "is reachable twice");
-      Require(IsAllocated(state.bitmap, page_id.index), page_id, "is reachable, but marked free");
-      if (SetBit(*state.ever_reached_bits, page_id.index)) ++page_count_;
+      Group& group = GetGroup(page_id);
+      if (!SetBit(group.at_snapshot->excluded_bits, page_id.index)) {
+        ThrowFault(page_id, IsAllocated(group.at_snapshot->bitmap, page_id.index) ? "is reachable twice"
+                                                                                  : "is reachable, but marked free");
+      }
+      if (SetBit(group.ever_reached_bits, page_id.index)) ++page_count_;
     }
   }
 
@@ -238,7 +252,8 @@ class Verifier {
               "has a truncated cell");
       const std::string_view key = GetCellKey(cell);
       Require(index == 0 || GetKey(node, index - 1) < key, page_id, "has keys out of order");
-      Require(bounds.Contains(key), page_id, "has a key outside its parent's separators");
+      Require((index > 0 || key >= bounds.lower) && (index + 1 < GetCellCount(node) || bounds.IsBelowUpper(key)),
+              page_id, "has a key outside its parent's separators");
     }
     if (GetLevel(node) == 0) {
       for (size_t index = 0; index < GetCellCount(node); ++index) VerifyEntry(page_id, GetCell(node, index));
@@ -303,9 +318,8 @@ class Verifier {
   void VerifyBitmap(PageGroup group) {
     const PageId bitmap_page = group.GetBitmapPage();
     LoadGroups({&bitmap_page, 1});
-    const Page& bitmap = groups_.at(bitmap_page).bitmap;
-    std::string& bits = ever_reached_bits_[bitmap_page];
-    bits.resize(kRawDataBytes);
+    const Page& bitmap = GetGroup(bitmap_page).at_snapshot->bitmap;
+    std::string& bits = GetGroup(bitmap_page).ever_reached_bits;
     CountVisit();
     if (bits == GetRawData(bitmap)) return;
     constexpr std::string_view kFault = "is marked allocated, but unreachable";
@@ -330,12 +344,12 @@ class Verifier {
   SnapshotReader reader_;
   Snapshot snapshot_;
   const uint32_t pages_per_segment_;
+  const uint32_t groups_per_segment_ = PageGroup::CountPerSegment(pages_per_segment_);
   Lsn first_snapshot_lsn_;
   size_t expired_snapshot_count_ = 0;
 
-  // For the current snapshot. Groups are keyed by their bitmap page.
+  // For the current snapshot.
   uint32_t segment_count_ = 0;
-  absl::node_hash_map<PageId, GroupAtSnapshot> groups_;
   bool is_tree_dropped_ = false;
   // In key order. The next batch follows them.
   std::deque<std::shared_ptr<LeafBatch>> started_batches_;
@@ -349,7 +363,8 @@ class Verifier {
   bool are_trees_verified_ = false;
   uint32_t next_group_index_ = 0;
 
-  absl::node_hash_map<PageId, std::string> ever_reached_bits_;
+  // By segment, and then by number.
+  std::vector<Group> groups_;
   size_t live_tree_count_ = 0;
   size_t dropped_tree_count_ = 0;
   size_t cost_since_yield_ = 0;

@@ -35,8 +35,7 @@ ClusterConfiguration CreateConfigurationWithDefaultTimeouts(size_t nodes_per_sit
 uint64_t CountViolations(const ClusterConfiguration& configuration, uint64_t seed_count,
                          const std::function<bool(Scenario&)>& check_requirement) {
   uint64_t violation_count = 0;
-  RunScenario(
-      configuration, [&](Scenario& scenario) { violation_count += !check_requirement(scenario); }, seed_count);
+  RunScenario(configuration, [&](Scenario& scenario) { violation_count += !check_requirement(scenario); }, seed_count);
   return violation_count;
 }
 

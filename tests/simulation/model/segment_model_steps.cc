@@ -78,14 +78,11 @@ void SegmentModel::ListWriterSteps(const State& state, const StepVisitor<State>&
              ResetAttempt(next, kChange);
            });
   try_step(state.epoch % 2 == 1 && state.attempts[kRecovery].membership != state.membership, {"recovery retries"},
-           [&](State& next) {
-             ResetAttempt(next, kRecovery, {kReading, state.membership, 0});
-           });
+           [&](State& next) { ResetAttempt(next, kRecovery, {kReading, state.membership, 0}); });
   const bool is_change_pending = state.membership != kNew && layout_.old_voters != layout_.new_voters;
   try_step(is_change_pending && state.attempts[kChange].phase == kIdle,
-           {"the controller begins step 3, under the joint membership"}, [&](State& next) {
-             next.membership = kJoint, ResetAttempt(next, kChange, {kReading, kJoint, 0});
-           });
+           {"the controller begins step 3, under the joint membership"},
+           [&](State& next) { next.membership = kJoint, ResetAttempt(next, kChange, {kReading, kJoint, 0}); });
   try_step(IsWeakened(WeakenedRule::kEtcdRollsBack), {"etcd rolls back to its first state"}, [&](State& next) {
     next.epoch = next.membership = 0;
     for (const int attempt_index : {kRecovery, kChange}) ResetAttempt(next, attempt_index);
@@ -100,9 +97,7 @@ void SegmentModel::ListAttemptSteps(const State& state, int attempt_index, const
     return try_step(
         HasReadQuorum(state, attempt_index),
         {"{0} has a read quorum, with {1} record(s)", kAttemptNames[attempt_index], std::popcount(attempt.log)},
-        [&](State& next) {
-          ResetAttempt(next, attempt_index, {kReplicating, attempt.membership, attempt.log});
-        });
+        [&](State& next) { ResetAttempt(next, attempt_index, {kReplicating, attempt.membership, attempt.log}); });
   }
   const Mask reached =
       SelectCopies(state, [&](const Copy& copy) { return copy.replies[attempt_index] == kReachedReply; });
@@ -134,9 +129,7 @@ void SegmentModel::ListLeavingVoterSteps(const State& state, const StepVisitor<S
     log |= copy.log;
   }
   try_step(true, {"{0} takes the leaving voters' {1} record(s)", kAttemptNames[kChange], std::popcount(log)},
-           [&](State& next) {
-             next = replied, ResetAttempt(next, kChange, {kReplicating, kJoint, log});
-           });
+           [&](State& next) { next = replied, ResetAttempt(next, kChange, {kReplicating, kJoint, log}); });
 }
 
 void SegmentModel::ListAtomicReplySteps(const State& state, int attempt_index,
@@ -154,13 +147,13 @@ void SegmentModel::ListAtomicReplySteps(const State& state, int attempt_index,
     if (!quorums_.IsReadQuorum(repliers, attempt.membership)) continue;
     State replied = state;
     for (Mask rest = repliers; rest != 0; rest &= rest - 1) AddReply(replied, attempt_index, std::countr_zero(rest));
-    try_step(
-        HasReadQuorum(replied, attempt_index),
-        {"{0} has a read quorum of the copies {1:#b}", kAttemptNames[attempt_index], static_cast<int>(repliers)},
-        [&](State& next) {
-          next = replied;
-          ResetAttempt(next, attempt_index, {kReplicating, attempt.membership, replied.attempts[attempt_index].log});
-        });
+    try_step(HasReadQuorum(replied, attempt_index),
+             {"{0} has a read quorum of the copies {1:#b}", kAttemptNames[attempt_index], static_cast<int>(repliers)},
+             [&](State& next) {
+               next = replied;
+               ResetAttempt(next, attempt_index,
+                            {kReplicating, attempt.membership, replied.attempts[attempt_index].log});
+             });
   }
 }
 
