@@ -126,7 +126,16 @@ PlanLease StatementPlanner::TryAddPlan(const SessionStatement& statement) {
   if (!HaveSameTables(*plan, *shared.description)) {
     throw Error(sql_state::kInternalError, "a current {} statement was planned for another table", plan->tag);
   }
+  if (statement.group->idle_plans.empty() && NeedsSparePlan(*statement.group)) {
+    statement.group->idle_plans.push_back(std::move(plan));
+    return {};
+  }
   return {std::move(plan), *statement.group, state_.context};
+}
+
+bool StatementPlanner::NeedsSparePlan(const PlanGroup& group) const {
+  return group.member_count > 1 && group.statement->description->table != nullptr &&
+         state_.context.speculative_reader.ExpectsCacheMisses();
 }
 
 }  // namespace hexad::sql

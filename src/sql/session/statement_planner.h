@@ -59,17 +59,23 @@ class StatementPlanner {
   }
   PlanLease TryLeasePlan(const SessionStatement& statement) {
     if (statement.group == nullptr) return PlanLease(statement.plan);
-    if (FindIdlePlan(statement) == nullptr) return {};
+    if (FindIdlePlan(statement) == nullptr ||
+        (statement.group->idle_plans.size() == 1 && NeedsSparePlan(*statement.group)))
+      return {};
     PlanLease lease(std::move(statement.group->idle_plans.back()), *statement.group, state_.context);
     statement.group->idle_plans.pop_back();
     return lease;
   }
   // Follows an empty result of TryLeasePlan, for a statement whose table is locked and whose plan is up to date. Empty
-  // if the catalog has changed since, so that the statement must be brought up to date again.
+  // if the catalog has changed since, or the plan has become the spare one. The statement is then brought up to date
+  // again.
   PlanLease TryAddPlan(const SessionStatement& statement);
 
  private:
   PlanPool& GetPool();
+  // A lease lasts through a statement's reads. Without an idle plan, the loop's other sessions could not announce their
+  // keys meanwhile, and would read them one by one.
+  [[nodiscard]] bool NeedsSparePlan(const PlanGroup& group) const;
   // Absent if other sessions cannot have an equal statement.
   std::optional<PlanKey> MakeKey(const ParsedStatement& syntax, std::span<const TypeId> declared_types,
                                  const Catalog* catalog);
