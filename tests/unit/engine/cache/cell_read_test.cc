@@ -449,6 +449,7 @@ TEST_F(CellReadTest, UpgradeForSecondKeyOverlapsOtherReadsAndDelaysNoOtherTransa
     RunConcurrently(2, 2, [&](size_t index) {
       Sleep(index * 1ms);
       std::vector<uint64_t> keys;
+      keys.reserve(kLeafCount + index);
       // Each pair of keys is in one leaf.
       for (uint64_t leaf = 0; leaf < kLeafCount + index; ++leaf) keys.push_back(kPresentKey + leaf * 260 + 2 * index);
       writer->Run([&](Transaction& transaction) {
