@@ -20,7 +20,9 @@ These threads waited for a core twice as long as they ran.
 [The manual](../../docs/log_segment.md#forwarding) has the rules. Their reasons:
 
 - The lag is that of the subscription, not of the node's SCL. The SCL also counts what the writer sends, so it would end each takeover while the source is still stalled.
-- A lag of 20 ms counts only while commits pause. Most short lags are the subscriber's own disk.
+- A stop of 20 ms counts only while commits pause. Most short ones are the subscriber's own disk.
+- A source that lags but advances is no reason to send directly. At first it was, and a full link then never began to forward: the sources lagged, so all
+  nine nodes were fed directly. In the simulator the link carried 7.5 bytes for each committed one, and now 2.9 (`StartsWhileTheWritersLinkIsFull`).
 - A forwarded batch can overtake the writer's last ones. The hole would end the chunk streams of a hundred data nodes, so the subscriber waits for the earlier batches.
 
 ### The first version had a long tail

@@ -1,6 +1,7 @@
 #include "volume/writer/forwarded_feed.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
@@ -24,7 +25,7 @@ bool ForwardedFeed::Update(const Observation& observation, const VolumeOptions& 
   const Node* source = now < retry_time_ ? nullptr : observation.source;
   if (source != source_) {
     SetSource(source, stream);
-    awaited_lsn_ = Lsn();
+    awaited_lsn_ = reached_lsn_ = Lsn();
     direct_end_time_ = now + direct_duration;
     return false;
   }
@@ -32,13 +33,19 @@ bool ForwardedFeed::Update(const Observation& observation, const VolumeOptions& 
 
   // The SCL alone would also count what the writer sends.
   const Lsn reached_lsn = is_current ? std::min(report.delivered_lsn, observation.scl) : Lsn();
+  if (std::exchange(reached_lsn_, reached_lsn) < reached_lsn || reached_lsn >= observation.highest_scl) {
+    progress_time_ = now;
+  }
   if (reached_lsn >= awaited_lsn_) {
-    awaited_lsn_ = observation.highest_scl;
+    awaited_lsn_ = observation.source_scl;
     awaited_time_ = now;
   }
-  const Duration max_lag = options.spare_delay * (observation.is_paused ? 1 : kMaxLagDelayCount);
-  if (reached_lsn == Lsn() || observation.is_suspect ||
-      (now - awaited_time_ >= max_lag && !IsBugInjected("ignore_forwarding_lag"))) {
+  // A source that lags but advances may be waiting for the writer's link, which sending directly would keep full. For
+  // the same reason a pause only begins the direct sending, and does not prolong it.
+  const Duration max_lag = kMaxLagDelayCount * options.spare_delay;
+  const Duration max_stall = observation.is_paused && now >= direct_end_time_ ? options.spare_delay : max_lag;
+  const bool is_lagging = now - progress_time_ >= max_stall || now - awaited_time_ >= max_lag;
+  if (reached_lsn == Lsn() || observation.is_suspect || (is_lagging && !IsBugInjected("ignore_forwarding_lag"))) {
     if (now >= direct_end_time_) RecordProbe("volume.forwarding_lagged");
     direct_end_time_ = now + direct_duration;
   }

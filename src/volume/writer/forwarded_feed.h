@@ -14,8 +14,9 @@ class ForwardedFeed {
     TimePoint now;
     // Null if the node should have no subscription.
     const Node* source;
-    // The node's, and the highest of any log node.
+    // The node's, its source's, and the highest of any log node.
     Lsn scl;
+    Lsn source_scl;
     Lsn highest_scl;
     // No pending batch has completed for `spare_delay`.
     bool is_paused;
@@ -35,7 +36,10 @@ class ForwardedFeed {
   TimePoint retry_time_ = TimePoint::min();
   // The writer sends until then.
   TimePoint direct_end_time_;
-  // Another log node had acknowledged this LSN at this time.
+  // How far the subscription has brought the node, and when that last rose or was the highest SCL.
+  Lsn reached_lsn_;
+  TimePoint progress_time_;
+  // The source had acknowledged this LSN at this time.
   Lsn awaited_lsn_;
   TimePoint awaited_time_;
 };

@@ -226,14 +226,15 @@ void LogReplicator::SelectDirectMembers(TimePoint now, Duration pause) {
   for (Member& member : members_) {
     const bool can_subscribe = (member.is_fed || member.is_eligible) && member.stream->IsConnected();
     const Node* source = can_subscribe ? sources_.GetSource(member.node->site) : nullptr;
-    const bool is_forwarded =
-        member.forwarded_feed.Update({.now = now,
-                                      .source = source == member.node ? nullptr : source,
-                                      .scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node),
-                                      .highest_scl = first_acknowledged_lsn_,
-                                      .is_paused = pause >= options.spare_delay,
-                                      .is_suspect = pause >= kLongPauseDelayCount * options.spare_delay},
-                                     options, *member.stream);
+    const bool is_forwarded = member.forwarded_feed.Update(
+        {.now = now,
+         .source = source == member.node ? nullptr : source,
+         .scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node),
+         .source_scl = source == nullptr ? Lsn() : tracker_.GetAcknowledgedLsn(kLogSegment, *source),
+         .highest_scl = first_acknowledged_lsn_,
+         .is_paused = pause >= options.spare_delay,
+         .is_suspect = pause >= kLongPauseDelayCount * options.spare_delay},
+        options, *member.stream);
     const bool is_direct = source == member.node || (member.is_fed && !is_forwarded);
     if (std::exchange(member.is_direct, is_direct) == is_direct) continue;
     if (is_forwarded) RecordProbe("volume.log_forwarding_started");
@@ -257,6 +258,8 @@ std::optional<Lsn> LogReplicator::CollectMissingChunks(const Node& node, Lsn /*a
   auto first = std::ranges::upper_bound(retained_batches_, tracker_.GetAcknowledgedLsn(kLogSegment, node), {}, GetEnd);
   const auto first_pending = std::ranges::lower_bound(
       first, retained_batches_.end(), oldest_pending == nullptr ? Lsn::GetMax() : oldest_pending->end, {}, GetEnd);
+  // A spare that only forwards would make its subscribers wait for batches that they have.
+  if (!member->is_fed) first = first_pending;
   size_t complete_bytes = 0;
   for (auto batch = first; batch != first_pending; ++batch) {
     complete_bytes += (*batch)->chunks.front().size;

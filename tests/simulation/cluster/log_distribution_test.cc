@@ -38,12 +38,12 @@ class LogDistributionTest : public testing::TestWithParam<uint64_t> {
     });
   }
 
-  absl::Status CommitRandomPage() {
+  absl::Status CommitRandomPage(Duration timeout = 200ms) {
     std::string contents(kCommitBytes, '\0');
     for (char& byte : contents) byte = static_cast<char>(random_.DrawIndex(256));
     RedoTransaction transaction;
     PageEngine::AddPage({static_cast<SegmentId>(++commit_count_ % segment_count_), 1}, contents, transaction);
-    return writer_->Commit(transaction, 200ms);
+    return writer_->Commit(transaction, timeout);
   }
 
   void RunCommits(Duration duration) {
@@ -312,6 +312,30 @@ TEST_P(LogForwardingTest, SlowSourceIsReplaced) {
     RunCommits(4s);
     EXPECT_LT(MeasureLongestCommit(2s), 10ms);
     EXPECT_LT(MeasureCopyCount(), kMaxForwardedCopyCount - 1);
+  });
+}
+
+TEST_P(LogForwardingTest, StartsWhileTheWritersLinkIsFull) {
+  constexpr uint64_t kLinkBytesPerSecond = 8 << 20;
+  constexpr size_t kClientCount = 32;
+  configuration_.volume.max_queue_bytes = size_t{1} << 20;
+  configuration_.volume.max_undistributed_bytes = configuration_.volume.max_undurable_bytes = size_t{16} << 20;
+  configuration_.volume.mark_interval = 200ms;
+  configuration_.volume.min_forwarded_log_rate = kLinkBytesPerSecond / 10;
+  configuration_.storage.redo_memory_bytes = size_t{16} << 20;
+  RunTest([&] {
+    const Machines nodes = scenario_->GetNodes();
+    scenario_->GetSimulator().GetNetwork().LimitBandwidth({nodes.begin(), nodes.end()}, kLinkBytesPerSecond);
+    const TimePoint end_time = GetTime() + 3s;
+    size_t last_second_bytes = 0;
+    RunConcurrently(kClientCount, kClientCount, [&](size_t) {
+      while (GetTime() < end_time) {
+        EXPECT_EQ(CommitRandomPage(1s), absl::OkStatus());
+        if (GetTime() >= end_time - 1s) last_second_bytes += kCommitBytes;
+      }
+    });
+    // Six copies would allow a sixth of the link.
+    EXPECT_GT(last_second_bytes, kLinkBytesPerSecond / 4);
   });
 }
 
