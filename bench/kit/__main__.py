@@ -79,6 +79,8 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--rate", type=int, default=0, help="offered row changes/s (default: a closed loop)")
     measure.add_argument("--accounts", type=int, default=1_000_000)
     measure.add_argument("--initial-entries", type=int, default=0, help="entries to load, for a large ledger")
+    measure.add_argument("--live-entries", type=int, default=0,
+                         help="delete a run's older entries, so that a long run fits the disks; needs one client host")
     measure.add_argument("--load-connections", type=int, default=8)
     measure.add_argument("--skip-load", action="store_true", help="keep the tables of the previous measurement")
     measure.add_argument("--replica-reads", action="store_true", help="10,000 point reads/s on each replica")
@@ -103,7 +105,8 @@ def run_measure_command(bundle: Path, layout: Layout, systems: list[str], argume
     raise_descriptor_limit()
     options = RunOptions(arguments.duration, arguments.rate, arguments.accounts, arguments.replica_reads,
                          arguments.initial_entries, arguments.load_connections, arguments.floor_interval_us,
-                         arguments.floor_nodes, arguments.repeats, should_load=not arguments.skip_load)
+                         arguments.floor_nodes, arguments.repeats, should_load=not arguments.skip_load,
+                         live_entry_count=arguments.live_entries)
     scenario = SCENARIOS[arguments.scenario]
     routes = list(dict.fromkeys(arguments.route or (ROUTES if scenario.pipeline_depth == 1 else [DIRECT])))
     variants = list_variants(layout, systems, routes, scenario, dict(arguments.connections))

@@ -12,7 +12,7 @@ from .layout import KitError, Layout
 BENCH_DIRECTORY = Path(__file__).resolve().parents[1]
 # The parts of the C library must match the host's dynamic loader.
 HOST_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv)\.so")
-POSTGRES_PROGRAMS = ("initdb", "pg_basebackup", "pg_ctl", "postgres", "psql")
+POSTGRES_PROGRAMS = ("initdb", "pg_basebackup", "pg_ctl", "pgbench", "postgres", "psql")
 THIRD_PORT_KEYS = {"etcd": "peer_port", "controller": "status_port", "server": "client_port", "proxy": "read_port"}
 LAUNCHER = """#!/bin/sh
 bundle=$(dirname "$(realpath "$0")")
@@ -77,7 +77,7 @@ def format_cluster_file(layout: Layout, build_name: str, settings: list[str]) ->
         if table == "proxy" and build_name not in layout.proxy_build_names:
             continue
         literal = value if re.fullmatch(r"\d+|true|false", value) else json.dumps(value)
-        lines.append(f"{'' if table == 'volume' else 'defaults.'}{table}.{key} = {literal}")
+        lines.append(f"{'' if table in ('volume', 'backup') else 'defaults.'}{table}.{key} = {literal}")
     for process in layout.list_processes(build_name):
         table_values = {"name": process.name, "site": process.host.site, "host": process.host.address,
                         "client_port" if process.kind == "proxy" else "port": process.port,

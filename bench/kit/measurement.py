@@ -53,6 +53,7 @@ class RunOptions:
     floor_node_count: int | None
     repeat_count: int
     should_load: bool
+    live_entry_count: int  # 0 deletes no entry.
 
 
 def run_program(*command: object) -> str:
@@ -159,6 +160,8 @@ class LedgerRunner:
         duration_s = self.options.duration_s
         command = [*self.command, *self.run_arguments, "--skip-load", f"--duration={duration_s}",
                    f"--warmup={max(2, duration_s // 5)}"]
+        if self.options.live_entry_count:
+            command.append(f"--live-entries={self.options.live_entry_count}")
         if self.options.rate:
             command.append(f"--rate={self.group.get_share(self.options.rate)}")
         if self.group.size > 1:
