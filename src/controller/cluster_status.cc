@@ -407,6 +407,7 @@ void AddServers(const ServerMonitor& monitor, const pb::ClusterStatusRequest& re
       entry.set_age_seconds(ConvertToSeconds(now - sample.time));
       entry.set_transactions_per_s(sample.transactions_per_s);
       entry.set_commit_p99_ms(sample.commit_p99_ms);
+      entry.set_are_writes_refused(sample.are_writes_refused);
     }
   }
 }

@@ -76,7 +76,7 @@ RpcClient& ServerMonitor::GetClient(const std::string& address) {
 
 void ServerMonitor::RecordSample() {
   const Server* writer = FindWriter();
-  Sample sample{.time = GetTime()};
+  Sample sample{.time = GetTime(), .are_writes_refused = writer == nullptr || !writer->status->write_refusal().empty()};
   if (writer != nullptr && sampled_writer_ && sampled_writer_->status->epoch() == writer->status->epoch() &&
       sampled_writer_->status_time < writer->status_time) {
     const pb::ServerStatus& previous = *sampled_writer_->status;

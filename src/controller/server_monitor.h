@@ -29,6 +29,8 @@ class ServerMonitor {
     double transactions_per_s = 0;
     double records_per_s = 0;
     double commit_p99_ms = 0;
+    // Also true if no writer answered.
+    bool are_writes_refused = false;
   };
 
   ServerMonitor(Environment& environment, ClusterState& state, const ControllerOptions& options);

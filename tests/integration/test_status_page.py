@@ -93,9 +93,11 @@ def test_page_follows_load_and_failures(create_cluster, start_load, browser):
     wait_for_text(browser, "#summary", "reduced redundancy")
     assert read_texts(browser, "#segments .degraded")
 
+    shaded_count = len(read_texts(browser, "#throughput rect"))
     cluster.kill_processes(*cluster.list_names("storage", "b"), *cluster.list_names("storage", "c"))
     wait_for_text(browser, "#summary", "Writes are not possible")
     wait_for_text(browser, "#summary", "Their missing copies are on storage-b1")
+    wait_until(lambda: len(read_texts(browser, "#throughput rect")) > shaded_count, "the chart shades the refusal")
     assert not [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"]
 
     cluster.kill_processes("controller-a")
@@ -217,6 +219,21 @@ def test_page_attributes_refusal_to_former_host(cluster, browser):
         summary = read_texts(browser, "#summary")[0]
     assert "A former host of storage-a1 reports that node storage-a1 has moved" in summary
     assert "storage-a2 reports that its disk is invalid" in summary
+
+
+def test_charts_shade_a_refusal_and_keep_short_latencies_readable(cluster, browser):
+    def add_outage(status):
+        latencies_ms = [2] * 10 + [0] * 20 + [20_000] + [4] * 9
+        return status | {"history": [
+            {"age_seconds": 40 - index, "transactions_per_s": 100 * bool(latency_ms), "commit_p99_ms": latency_ms,
+             "are_writes_refused": not latency_ms} for index, latency_ms in enumerate(latencies_ms)]}
+
+    with serve_edited_status(cluster, add_outage) as url:
+        browser.get(url)
+        wait_until(lambda: len(read_texts(browser, "#latency rect")) == 20, "the chart shades the refusal")
+        heights = browser.execute_script(
+            "return [...document.querySelectorAll('#latency polyline')].map((bar) => bar.getBBox().height)")
+    assert 20 < heights[0] < heights[-1] - 4 < heights[10] <= 120
 
 
 def test_page_does_not_name_dead_controller_as_active(cluster, browser):
