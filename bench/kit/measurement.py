@@ -53,7 +53,7 @@ class RunOptions:
     floor_node_count: int | None
     repeat_count: int
     should_load: bool
-    live_entry_count: int  # 0 deletes no entry.
+    live_entry_count: int = 0  # 0 deletes no entry.
 
 
 def run_program(*command: object) -> str:
