@@ -34,14 +34,21 @@ STATEMENTS = [
     "SELECT amount, seen::date FROM items WHERE id = $1 FOR UPDATE",
     "SELECT id, amount, seen::text, (seen - '2019-01-01 00:00+00')::text FROM items WHERE id <> $1 ORDER BY id",
     "SELECT id, current_schema()::text FROM items WHERE amount >= $1 % 3 ORDER BY amount, id",
+    "SELECT a.id, b.amount, a.seen::text FROM items a LEFT JOIN right_schema.items b USING (id) "
+    "WHERE a.id <> $1 ORDER BY a.id",
+    "SELECT id, (SELECT count(*) FROM left_schema.items b WHERE b.amount > a.amount) FROM items a "
+    "WHERE id >= $1 ORDER BY id",
     "SELECT count(*), sum(amount) FROM items WHERE id >= $1",
+    "SELECT a.amount, b.amount FROM items a LEFT JOIN left_schema.items b USING (id) WHERE a.id = $1 FOR UPDATE OF a",
+    "WITH t AS (SELECT amount, count(*) FROM items WHERE id <> $1 GROUP BY 1) "
+    "SELECT amount, sum(count) OVER (ORDER BY amount) FROM t ORDER BY 1",
 ]
 # The servers plan a named statement again at different moments, and read its literals each time.
 UNNAMED_STATEMENTS = [
     "UPDATE items SET seen = '2022-03-04 05:06' WHERE id = $1 RETURNING seen",
     "SELECT *, '-1 day 2 hours'::interval::text, 'items'::regclass::text FROM items WHERE id = $1",
 ]
-PORTAL_STATEMENTS = STATEMENTS[7:9]
+PORTAL_STATEMENTS = STATEMENTS[7:11]
 SETTINGS = {
     "search_path": ["left_schema", "right_schema", "front_schema, left_schema", "right_schema, left_schema"],
     "TimeZone": ["'UTC'", "'Asia/Tokyo'", "'America/New_York'"],
