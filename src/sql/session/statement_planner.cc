@@ -1,6 +1,6 @@
 #include "sql/session/statement_planner.h"
 
-#include <algorithm>
+#include <set>
 
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
@@ -12,9 +12,15 @@ bool IsTransactionStatement(const ParsedStatement& syntax) {
   return syntax.GetRoot().node_case == HEXAD_AST_KIND(TRANSACTION_STMT);
 }
 
+// A table that a statement names twice has two uses if they were resolved in different versions of the catalog.
+std::set<Oid> ListTableOids(const Plan& plan) {
+  std::set<Oid> oids;
+  for (const TableUse& use : plan.table_uses) oids.insert(use.table->oid);
+  return oids;
+}
+
 bool HaveSameTables(const Plan& left, const Plan& right) {
-  const auto get_oid = [](const TableUse& use) { return use.table->oid; };
-  return left.table == right.table && std::ranges::equal(left.table_uses, right.table_uses, {}, get_oid, get_oid);
+  return left.table == right.table && ListTableOids(left) == ListTableOids(right);
 }
 
 }  // namespace

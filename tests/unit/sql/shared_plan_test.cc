@@ -231,6 +231,20 @@ TEST(SharedPlanTest, JoinFollowsItsSessionAndLocksEachTable) {
   });
 }
 
+TEST(SharedPlanTest, QueryThatNamesATableTwiceGetsAnotherPlanAfterASchemaChange) {
+  RunAndCountProbes([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 2);
+    const auto statement = client.Prepare("SELECT (SELECT k FROM t b WHERE b.id = a.id) FROM t a WHERE id >= $1");
+    client.Query("COMMIT; CREATE TABLE u (id int)");
+    client.Query("BEGIN");
+    const auto portal = client.Bind(statement, {int64_t{1}}, /*is_named=*/true);
+    EXPECT_EQ(client.Execute(*portal, 1), "-1...");
+    EXPECT_EQ(RunStatement(client, statement, {int64_t{1}}), "-1;-2");
+    EXPECT_EQ(CountAddedPlans(), 1);
+  });
+}
+
 TEST(SharedPlanTest, StatementsOfOneQueryStringAreNotConfused) {
   RunAndCountProbes([](TestServer& server) {
     TestClient client(server);
