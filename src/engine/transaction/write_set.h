@@ -21,16 +21,19 @@ namespace hexad::engine {
 // cursor's view is just a position in them. Its session's fiber owns it.
 class WriteSet {
  public:
-  static constexpr uint32_t kNone = UINT32_MAX;
+  static constexpr uint32_t kNone = INT32_MAX;
 
   struct Row {
     TreeId tree = 0;
     std::string_view key;
     uint64_t hash = 0;
-    uint32_t last_write = kNone;
-    bool is_locked = false;
-    LeafHint hint;
+    // The fields below are in its tail padding.
+    [[no_unique_address]] LeafHint hint;
+    uint32_t last_write : 31 = kNone;
+    bool is_locked : 1 = false;
   };
+  // A larger one would lower the number of rows that a transaction may write.
+  static_assert(sizeof(Row) == 72);
   struct Write {
     // Returns false, and leaves `result` unchanged, for an erasure.
     bool ReadValue(std::string& result) const {
