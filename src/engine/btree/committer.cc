@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "engine/error.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -12,8 +13,14 @@ namespace {
 // Commits pin their pages one at a time, so this must be rare. Each split may cost a failure for the whole leaf, one
 // for its parent and one for a bitmap.
 constexpr size_t kMaxUnpinnedFailureCount = 8;
-// New pages start partly full.
-constexpr size_t kEstimatedBytesPerNewPage = kPageBytes * 3 / 4;
+// A commit that needs more than this fraction of the frames pins them after its first failure.
+constexpr size_t kLargeCommitShareDivisor = 16;
+// With fewer new pages, a failed attempt costs less than looking for their bitmaps before each.
+constexpr size_t kMinPreparedPageCount = 16;
+// Only one commit pins pages, so it can have many loads in progress.
+constexpr size_t kPinningReadAheadFactor = 8;
+// New pages start partly full: about 69% with sparse keys.
+constexpr size_t kEstimatedBytesPerNewPage = kPageBytes * 5 / 8;
 constexpr Duration kReservePollPeriod = 1ms;
 
 }  // namespace
@@ -31,6 +38,9 @@ void PageLoader::LockMutex(InterruptibleMutex& mutex) const {
 }
 
 void PageLoader::StartPinning() {
+  if (is_pinning_) return;
+  HEXAD_CHECK(!is_large_attempt_);
+  RecordProbe("engine.commit_pins_pages");
   LockMutex(pinning_mutex_);
   is_pinning_ = true;
 }
@@ -41,6 +51,21 @@ void PageLoader::LoadPage(PageId page_id) {
     ++latch.GetFrame().pin_count;
     CheckPageLimit(0);
   }
+}
+
+void PageLoader::LoadPages(std::span<const PageId> page_ids) {
+  const size_t window_size = pool_.GetReadAheadCount() * (is_pinning_ ? kPinningReadAheadFactor : 1);
+  for (size_t index = 0, prefetch_end = 0; index < page_ids.size(); ++index) {
+    for (; prefetch_end < std::min(page_ids.size(), index + window_size); ++prefetch_end) {
+      pool_.PrefetchPage(page_ids[prefetch_end], context_.loop);
+    }
+    LoadPage(page_ids[index]);
+  }
+}
+
+bool PageLoader::IsLargeForCache(size_t page_count) const {
+  return page_count >= kMinPreparedPageCount &&
+         page_count > pool_.GetFrames().GetFrameCount() / kLargeCommitShareDivisor;
 }
 
 void PageLoader::WaitForLargeCommits() {
@@ -111,8 +136,11 @@ Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
     plan.load_pages(loader);
     std::optional<AttemptFailure> failure;
     {
-      const size_t page_count =
-          loader.IsPinning() ? required_page_count : std::max(estimated_page_count, required_page_count);
+      // Beside pinned pages, the frames of an estimate that is too high may be the last ones.
+      const size_t page_count = loader.IsPinning() && required_page_count > 0
+                                    ? required_page_count
+                                    : std::max(estimated_page_count, required_page_count);
+      if (page_count >= spare_page_count_ + kMinPreparedPageCount) PreparePageIds(reserve, page_count, loader);
       const ReserveClaim claim(*this, state, page_count);
       FillReserve(reserve, page_count, context);
       if (loader.IsPinning()) {
@@ -135,8 +163,10 @@ Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
     RecordProbe("engine.commit_restarted");
     required_page_count = std::max(required_page_count, failure->required_page_count);
     loader.CheckPageLimit(required_page_count);
-    if (++failure_count == kMaxUnpinnedFailureCount) {
-      RecordProbe("engine.commit_pins_pages");
+    // Without missing pages, only the estimate of new ones may have been too low.
+    const bool is_evicted = !failure->missing_pages.empty() || required_page_count <= estimated_page_count;
+    if (++failure_count == kMaxUnpinnedFailureCount ||
+        (is_evicted && loader.IsLargeForCache(std::max(estimated_page_count, required_page_count)))) {
       loader.StartPinning();
     }
     for (const PageId page_id : failure->missing_pages) pool_.PrefetchPage(page_id, loop);
@@ -168,6 +198,22 @@ void Committer::FillReserve(PageReserve& reserve, size_t page_count, const CallC
     if (frame == nullptr) return;
     reserve.frames.push_back(frame);
   }
+}
+
+// The ids stay out of the reserve while this suspends, or the loop's other commits would replace them with others.
+void Committer::PreparePageIds(PageReserve& reserve, size_t page_count, PageLoader& loader) {
+  std::vector<PageId> page_ids;
+  absl::Cleanup return_ids = [&] { allocator_.ReturnPages(page_ids); };
+  while (page_ids.size() < page_count && allocator_.ReserveExtent(page_ids, loader.GetContext())) {
+  }
+  std::vector<PageId> bitmaps;
+  for (const PageId page_id : page_ids) bitmaps.push_back(PageGroup::FindContaining(page_id).GetBitmapPage());
+  std::ranges::sort(bitmaps);
+  bitmaps.erase(std::ranges::unique(bitmaps).begin(), bitmaps.end());
+  WaitForAdmission(loader.GetContext());
+  loader.LoadPages(bitmaps);
+  reserve.page_ids.insert(reserve.page_ids.end(), page_ids.begin(), page_ids.end());
+  std::move(return_ids).Cancel();
 }
 
 void Committer::WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context) {

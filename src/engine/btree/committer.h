@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
@@ -26,8 +27,13 @@ class PageLoader {
   // Suspends until no other commit pins pages. Throws 53200 after the context's `frame_deadline`, and 57014.
   void StartPinning();
 
-  // Suspends.
+  [[nodiscard]] bool IsPinned(Frame* frame) const { return pinned_frames_.contains(frame); }
+  // True if a few commits that each need `page_count` frames would evict each other's pages.
+  [[nodiscard]] bool IsLargeForCache(size_t page_count) const;
+
+  // Both suspend. The second overlaps the loads.
   void LoadPage(PageId page_id);
+  void LoadPages(std::span<const PageId> page_ids);
   // For a commit that latches many pages: suspends until no other such attempt is running. Otherwise it would wait
   // for that one's latches while it holds its own and blocks its loop. Throws as StartPinning does.
   void WaitForLargeCommits();
@@ -83,6 +89,8 @@ class Committer {
   // Returns the failure, if any.
   std::optional<AttemptFailure> RunAttempt(AtomicWrite& write, const CommitPlan& plan, Lsn& commit_lsn);
   void FillReserve(PageReserve& reserve, size_t page_count, const CallContext& context);
+  // For a commit that creates many pages. Puts ids for them at the end of `reserve`, having loaded their bitmaps.
+  void PreparePageIds(PageReserve& reserve, size_t page_count, PageLoader& loader);
   // These two wait until the context's `frame_deadline`.
   void WaitForReserve(PageReserve& reserve, size_t page_count, const CallContext& context);
   void WaitForAdmission(const CallContext& context);

@@ -48,6 +48,11 @@ void SortFewWrites(std::span<TreeWrite> writes) {
   }
 }
 
+bool HasEvictedLeaf(BufferPool& pool, const Graft& graft) {
+  return std::ranges::any_of(graft.leaves,
+                             [&](const Graft::Leaf& leaf) { return pool.FindFrame(leaf.page_id) == nullptr; });
+}
+
 size_t CountLeaves(std::span<const TreeWrite> writes) {
   size_t leaf_count = 0;
   const Frame* leaf = nullptr;
@@ -94,15 +99,21 @@ Lsn TreeWriter::CommitWrites(const CallContext& context, std::span<TreeWrite> wr
   SortWrites(writes);
   size_t added_bytes = 0;
   bool may_grow_volume = false;
+  std::vector<const Graft*> grafts;
   for (const TreeWrite& write : writes) {
     // Even an update of equal size can make its page less compressible. Dropping a tree changes the first two trees.
     may_grow_volume |= !write.is_erase && write.tree > kCatalogTree;
     if (!write.is_erase && !write.hint.position.is_match) added_bytes += GetStoredLeafBytes(write.key, write.value);
-    if (write.graft != nullptr)
-      added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
+    if (write.graft == nullptr) continue;
+    added_bytes += write.graft->leaves.size() * (write.key.size() + kEstimatedOverheadBytes);
+    grafts.push_back(write.graft);
   }
   LoopState& state = states_[loop];
   const auto load_pages = [&](PageLoader& loader) {
+    // Otherwise concurrent bulk insertions would each reload their leaves, and evict those of the others, many times.
+    for (const Graft* const graft : grafts) {
+      if (loader.IsLargeForCache(graft->leaves.size()) && HasEvictedLeaf(pool_, *graft)) loader.StartPinning();
+    }
     LocateLeaves(writes, loader);
     if (writes.size() < kMinLargeCommitLeafCount || CountLeaves(writes) < kMinLargeCommitLeafCount) return;
     loader.WaitForLargeCommits();
@@ -134,6 +145,9 @@ void TreeWriter::CollectMetrics(MetricSink& sink) {
 
 void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
   const CallContext& context = loader.GetContext();
+  const auto is_located = [&](const TreeWrite& write) {
+    return write.hint.IsValid() && (!loader.IsPinning() || loader.IsPinned(write.hint.frame));
+  };
   size_t batch_end = 0;
   size_t prefetch_end = 0;
   size_t search_count = 0;
@@ -146,16 +160,17 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
   for (size_t index = 0; index < writes.size(); ++index) {
     TreeWrite& write = writes[index];
     if (write.graft != nullptr) LoadGraftedLeaves(*write.graft, loader);
-    if (write.hint.IsValid() && !loader.IsPinning()) continue;
+    if (is_located(write)) continue;
     if (search_count >= kSearchesPerYield) {
       search_count = 0;
       Yield();
       ThrowIfCancelled(context);
     }
-    if (!reservation && !loader.IsPinning() && index >= batch_end) {
+    // While pages are being loaded, most descents would fail, and `leaf_count` would omit the others.
+    if (!reservation && index >= batch_end) {
       batch_end = index + LocateCachedLeaves(writes.subspan(index), context.loop);
       search_count += kMaxBatchDescentCount;
-      if (write.hint.IsValid()) continue;
+      if (is_located(write)) continue;
     }
     ++search_count;
     const NodeSearch search = SearchNode(pool_, context.loop, write.root, write.key, 0);
@@ -205,11 +220,9 @@ size_t TreeWriter::LocateCachedLeaves(std::span<TreeWrite> writes, LoopIndex loo
 void TreeWriter::LoadGraftedLeaves(const Graft& graft, PageLoader& loader) {
   std::vector<PageId> page_ids(graft.leaves.size());
   std::ranges::transform(graft.leaves, page_ids.begin(), &Graft::Leaf::page_id);
-  ReadAhead read_ahead(pool_, loader.GetContext().loop, Access::kNormal);
-  for (size_t index = 0; index < page_ids.size(); ++index) {
-    read_ahead.PrefetchAfter(page_ids, index);
-    loader.LoadPage(page_ids[index]);
-  }
+  // The commit frees the inner pages.
+  for (const PageId page_id : graft.inner_pages) page_ids.push_back(PageGroup::FindContaining(page_id).GetBitmapPage());
+  loader.LoadPages(page_ids);
 }
 
 void TreeWriter::RefreshHints(std::span<TreeWrite> writes, LoopIndex loop) {

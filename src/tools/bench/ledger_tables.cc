@@ -28,6 +28,7 @@ constexpr Duration kRetryDelay = 200ms;
 absl::Status RunWithRetries(const DataSource& source, const BenchOptions& options,
                             const std::function<absl::Status(PGconn&)>& attempt) {
   std::optional<std::chrono::steady_clock::time_point> deadline;
+  std::string previous_message;
   while (true) {
     const absl::StatusOr<PostgresConnection> connection = source.OpenConnection();
     absl::Status status = connection.ok() ? attempt(**connection) : connection.status();
@@ -36,6 +37,8 @@ absl::Status RunWithRetries(const DataSource& source, const BenchOptions& option
     if (!absl::IsUnavailable(status) || now >= *deadline) {
       return status;
     }
+    if (GetMessage(status) != previous_message) fmt::print(stderr, "starting again after: {}\n", GetMessage(status));
+    previous_message = GetMessage(status);
     std::this_thread::sleep_for(kRetryDelay);
   }
 }

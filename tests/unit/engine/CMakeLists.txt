@@ -11,6 +11,7 @@ hexad_add_test(engine_test
     btree/node_edits_test.cc
     btree/scan_read_ahead_test.cc
     bulk/bulk_load_test.cc
+    bulk/concurrent_load_test.cc
     cache/cell_read_test.cc
     cache/load_throttle_test.cc
     cache/page_allocator_test.cc
