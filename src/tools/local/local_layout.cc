@@ -50,6 +50,8 @@ toml::table DivideMachine(const LocalLayout& layout, const MachineResources& mac
   } else {
     proxy.erase("max_spin_duration");
   }
+  // Forwarding saves that link too, and would have nine log nodes sync the one disk instead of six.
+  server.insert("min_forwarded_log_rate", "1024GiB");
   if (node_count >= kMinNodeCountWithoutDistributors) server.insert("use_distributors", false);
   return toml::table{
       {"server", server}, {"storage", storage}, {"proxy", proxy}, {"etcd", toml::table{{"thread_count", 1}}}};
