@@ -93,3 +93,8 @@ In a long check, three of twelve clusters failed with 53100, each in an episode 
 could take writes, and the manual prescribes that refusal. The check knew no cause for 53100. It now accepts that error only while a disk is full and for 5 s
 more, only if the message names that node, and only if the episode has another fault that can remove copies. An independent, model-run review asked for the
 short interval and the last condition. That fault need not be active at the same moment, so the check can miss a wrong refusal in such an episode.
+
+## Set-ups that distributors bypassed
+
+Several scripted tests kept a commit from data copies by blocking only the writer's links to them. Once subscriptions started right after a promotion, the log nodes
+delivered those chunks. The tests still passed, and five deliberate bugs went undetected. The set-ups now block the log nodes' links too, and discard what those connections hold.

@@ -132,8 +132,11 @@ class LogPathTest : public testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(WaitUntil([&] { return replica.GetOldestSnapshot() >= commit_lsn; }, 20ms, 1ms));
   }
 
+  // The log nodes send chunks too, as distributors.
   void SetDistributionBlocked(PageEngine& writer, bool is_blocked, std::string_view sites = "abc") {
-    scenario_->SetLinksBlocked({&writer.GetMachine()}, ListDataNodes(*scenario_, sites), is_blocked);
+    Machines senders = scenario_->GetLogNodes();
+    senders.push_back(&writer.GetMachine());
+    scenario_->SetLinksBlocked(senders, ListDataNodes(*scenario_, sites), is_blocked);
   }
 
   pb::ServerStatus FetchWriterStatus() {

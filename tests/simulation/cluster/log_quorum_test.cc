@@ -138,7 +138,7 @@ TEST_P(LogQuorumTest, LogCopyIsVerifiedOnlyAtThePgcl) {
   RunTest([&] {
     Machine& node = scenario_.GetMachine("log-a0");
     const SimulatedDisk::Snapshot snapshot = node.GetDisk().TakeSnapshot();
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), true);
+    SetDistributionBlocked(ListDataNodes(), true);
     CommitMarker('b');
     const Lsn commit_lsn = writer_->GetOldestSnapshot();
     RollBackNode(node, snapshot);
@@ -177,12 +177,16 @@ TEST_P(LogQuorumTest, LogKeepsACommitThatOnlyTwoDataCopiesHave) {
   RunTest([&] {
     const Machines holders = scenario_.GetMachines({"a0", "b0"});
     const Machines others = scenario_.GetMachines({"a1", "b1", "c0", "c1"});
-    scenario_.SetLinksBlocked({&writer_->GetMachine(), holders[0], holders[1]}, others, true);
+    SetDistributionBlocked(others, true);
+    scenario_.SetLinksBlocked(holders, others, true);
     CommitMarker('b');
     // Two heartbeats carry VDL to the log nodes.
     Sleep(450ms);
+    ASSERT_LT(FetchFirstCopy(*others[0]).scl(), FetchFirstCopy(*holders[0]).scl());
     writer_->GetMachine().CutPower();
     Scenario::CutPower(holders);
+    // The distributors' connections still hold the chunks.
+    for (Machine* node : others) scenario_.GetSimulator().GetNetwork().ResetConnections(*node);
     scenario_.GetSimulator().GetNetwork().UnblockAllLinks();
     ASSERT_TRUE(RestartWriter());
     ExpectMarker('b');
@@ -195,10 +199,10 @@ TEST_P(LogQuorumTest, LogKeepsACommitThatASuccessorHasNotDistributed) {
     const Epoch epoch = ReadVolumeEpoch().epoch();
     writer_->GetMachine().Restart();
     ASSERT_TRUE(WaitUntil([&] { return ReadVolumeEpoch().epoch() == epoch + 2; }, 10s, 10us));
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), true);
+    SetDistributionBlocked(ListDataNodes(), true);
     Sleep(450ms);
     writer_->GetMachine().CutPower();
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), false);
+    SetDistributionBlocked(ListDataNodes(), false);
     ASSERT_TRUE(RestartWriter());
     ExpectMarker('b');
   });

@@ -115,11 +115,9 @@ TEST_P(LogRecoveryTest, FlagIsNotSetWithoutAReadQuorumOfLogNodes) {
 
 TEST_P(LogRecoveryTest, LeaseRevealsACommitThatRestoredLogDisksLack) {
   RunTest([&] {
-    Machines senders = scenario_.GetLogNodes();
-    senders.push_back(&writer_->GetMachine());
-    scenario_.SetLinksBlocked(senders, ListDataNodes(), true);
+    SetDistributionBlocked(ListDataNodes(), true);
     LoseCommitFromLog('b');
-    scenario_.SetLinksBlocked(senders, ListDataNodes(), false);
+    SetDistributionBlocked(ListDataNodes(), false);
     // The first claim replaces the writer's lease.
     EXPECT_FALSE(RestartWriter(3s));
     EXPECT_GE(AcceptDataLoss(), 2);

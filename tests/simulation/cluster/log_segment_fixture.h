@@ -65,12 +65,18 @@ class LogSegmentFixture : public testing::TestWithParam<uint64_t> {
     });
   }
 
+  // The log nodes send chunks too, as distributors.
+  void SetDistributionBlocked(const Machines& data_nodes, bool is_blocked) {
+    scenario_.SetLinksBlocked({&writer_->GetMachine()}, data_nodes, is_blocked);
+    scenario_.SetLinksBlocked(scenario_.GetLogNodes(), data_nodes, is_blocked);
+  }
+
   // The writer loses power before it has marked the commit, so no data copy has it.
   void CommitOnlyToLog(char marker) {
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), true);
+    SetDistributionBlocked(ListDataNodes(), true);
     CommitMarker(marker);
     writer_->GetMachine().CutPower();
-    scenario_.SetLinksBlocked({&writer_->GetMachine()}, ListDataNodes(), false);
+    SetDistributionBlocked(ListDataNodes(), false);
   }
 
   Machines ListDataNodes() {
