@@ -71,6 +71,20 @@ An idle virtual machine with 32 cores, 12 data nodes on one disk, 500,000 row ch
 | p50, ms | 4.2, 4.1, 4.8 | 7.8, 4.1, 4.2 |
 | p99, ms | 9.6, 10.2, 13.2 | 32, 9.9, 9.4 |
 
+Nine log nodes that sync one disk would only add to its queue, so a local cluster does not forward.
+
+The same clusters ran small loads on both commit paths. 9943ee9 was not measured beside them; `bench/compare_paths.py` does that.
+
+| Three runs | Without log nodes | With them |
+|---|---|---|
+| A lone commit's p50, ms | 1.89, 1.63, 1.84 | 1.43, 1.34, 1.60 |
+| Loading 4 million accounts on eight connections, million rows/s | 1.67, 1.64, 1.61 | 1.74, 1.86, 1.69 |
+| One `COPY` of a million rows of 90 bytes, s | 1.08, 1.11, 1.67 | 1.25, 1.29, 1.33 |
+| One `UPDATE` of half of them, s | 0.73, 0.71, 0.78 | 0.85, 0.70, 0.76 |
+| Replica reads at 250,000 row changes/s: p50; p99, ms | 0.43, 0.44, 0.45; 1.9, 2.1, 2.3 | 0.47, 0.47, 0.48; 3.5, 2.9, 3.5 |
+
+So the single `COPY` is 16% slower with log nodes, and the reads' p99 1.4 ms higher. The probable cause of the first is that the one disk takes twelve copies instead of six. Neither was profiled.
+
 ## What remains
 
 At 794,000/s on separate machines, in µs for each row change: the log's loops 0.60, the data streams 0.25, the replica's stream 0.10, and the tunnel with its kernel workers 1.75, clients' traffic included.
