@@ -2,11 +2,13 @@
 
 #include <lz4.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "protocol/chunk_encoding.h"
 #include "protocol/log_segment.h"
 #include "runtime/check.h"
+#include "runtime/processor.h"
 
 // Layout, in varints except where stated:
 //   chunk   segment, end.epoch, end.counter, end - previous, end - first, decompressed size or 0, body size, body
@@ -20,6 +22,11 @@ namespace {
 // Below this size LZ4 finds too few matches to pay for itself.
 constexpr size_t kMinCompressedBytes = 256;
 constexpr size_t kMaxRecordHeaderBytes = 3 * kMaxVarintBytes + sizeof(uint16_t);
+constexpr size_t kTypicalRecordHeaderBytes = 8;
+// The processor's own prefetcher takes over from there.
+constexpr size_t kMaxPrefetchedBytes = 1024;
+// The compressed form of a larger body goes after its records.
+constexpr size_t kMaxStackBufferBytes = 4096;
 
 absl::Status MakeMalformedError(const Chunk& chunk) {
   return MakeError(absl::StatusCode::kDataLoss, "the records of segment {}'s chunk at LSN {} are malformed",
@@ -98,6 +105,14 @@ void ChunkBuilder::AddRecord(const RedoRecord& record) {
   last_lsn_ = record.lsn;
 }
 
+void ChunkBuilder::PrefetchSpace(const RedoRecord& record) const {
+  const size_t space_bytes = std::min(records_.capacity() - records_.size(), kMaxPrefetchedBytes);
+  PrefetchBytes<PrefetchLineToWrite>(
+      {records_.data() + records_.size(), std::min(space_bytes, kTypicalRecordHeaderBytes + record.operations.size())});
+}
+
+void ChunkBuilder::PrefetchRecords() const { PrefetchBytes(std::string_view(records_).substr(0, kMaxPrefetchedBytes)); }
+
 void ChunkBuilder::FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool should_compress, std::string& output) {
   HEXAD_CHECK(last_lsn_ <= end);
   EncodeChunk({.segment = segment, .previous = previous, .first = first_lsn_, .end = end}, records_, should_compress,
@@ -108,16 +123,19 @@ void EncodeChunk(const Chunk& chunk, std::string& body, bool should_compress, st
   HEXAD_CHECK(!body.empty() && body.size() <= kMaxChunkRecordBytes && chunk.previous < chunk.first);
   const size_t record_bytes = body.size();
   int compressed_bytes = 0;
+  char stack_buffer[kMaxStackBufferBytes];
+  char* compressed = stack_buffer;
   if (should_compress && record_bytes >= kMinCompressedBytes) {
-    // The compressed form goes after the records. LZ4 returns 0 unless it is smaller than they are.
-    body.resize(2 * record_bytes);
-    compressed_bytes = LZ4_compress_default(body.data(), body.data() + record_bytes, static_cast<int>(record_bytes),
+    if (record_bytes > sizeof stack_buffer) {
+      body.resize(2 * record_bytes);
+      compressed = body.data() + record_bytes;
+    }
+    // LZ4 returns 0 unless the result is smaller than the records.
+    compressed_bytes = LZ4_compress_default(body.data(), compressed, static_cast<int>(record_bytes),
                                             static_cast<int>(record_bytes - 4));
   }
-  const std::string_view buffer = body;
-  const std::string_view stored = compressed_bytes > 0
-                                      ? buffer.substr(record_bytes, static_cast<size_t>(compressed_bytes))
-                                      : buffer.substr(0, record_bytes);
+  const std::string_view stored = compressed_bytes > 0 ? std::string_view(compressed, compressed_bytes)
+                                                       : std::string_view(body.data(), record_bytes);
   const Lsn end = chunk.end;
   char header[7 * kMaxVarintBytes];
   char* header_end = header;

@@ -48,6 +48,9 @@ class ChunkBuilder {
   void AddRecord(const RedoRecord& record);
   [[nodiscard]] bool IsEmpty() const { return records_.empty(); }
   [[nodiscard]] size_t GetRecordBytes() const { return records_.size(); }
+  // For a caller with thousands of builders: start loading the memory that AddRecord writes, or that FinishChunk reads.
+  void PrefetchSpace(const RedoRecord& record) const;
+  void PrefetchRecords() const;
   // Appends the chunk to `output` and empties the builder.
   void FinishChunk(SegmentId segment, Lsn previous, Lsn end, bool should_compress, std::string& output);
 

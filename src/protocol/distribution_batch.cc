@@ -1,9 +1,11 @@
 #include "protocol/distribution_batch.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "runtime/check.h"
+#include "runtime/processor.h"
 
 namespace hexad {
 namespace {
@@ -11,6 +13,8 @@ namespace {
 // A larger chunk's buffer is freed. The buffers serve any segment, so in time each would be as large as the largest.
 constexpr size_t kMaxRetainedChunkBytes = size_t{16} << 10;
 constexpr size_t kTypicalChunkHeaderBytes = 24;
+// With thousands of segments, each record's chunk is a cache miss. This many overlap.
+constexpr size_t kPrefetchGroupSize = 32;
 
 }  // namespace
 
@@ -23,7 +27,12 @@ absl::Status DistributionBatchBuilder::AddLogBatch(const LogBatch& batch) {
     return make_error("does not continue its distribution batch");
   }
   auto previous_end = batch.previous_chunk_ends.begin();
-  for (const RedoRecord& record : batch.records) {
+  for (size_t index = 0; index < batch.records.size(); ++index) {
+    if (index % kPrefetchGroupSize == 0) {
+      PrefetchChunks(
+          std::span(batch.records).subspan(index, std::min(kPrefetchGroupSize, batch.records.size() - index)));
+    }
+    const RedoRecord& record = batch.records[index];
     auto [chunk, is_new] = GetOrOpenChunk(record.page.segment, Lsn());
     if (is_new) {
       if (previous_end == batch.previous_chunk_ends.end() || previous_end->segment != chunk.segment ||
@@ -36,6 +45,21 @@ absl::Status DistributionBatchBuilder::AddLogBatch(const LogBatch& batch) {
   }
   if (previous_end != batch.previous_chunk_ends.end()) return make_error("begins a chunk that is already open");
   return max_chunk_bytes_ <= kMaxChunkRecordBytes ? absl::OkStatus() : make_error("makes a chunk too large");
+}
+
+void DistributionBatchBuilder::PrefetchChunks(std::span<const RedoRecord> records) const {
+  std::array<const OpenChunk*, kPrefetchGroupSize> chunks{};
+  size_t new_index = chunk_indexes_.size();
+  for (size_t index = 0; index < records.size(); ++index) {
+    const auto entry = chunk_indexes_.find(records[index].page.segment);
+    const size_t chunk_index = entry == chunk_indexes_.end() ? new_index++ : entry->second;
+    if (chunk_index >= chunks_.size()) continue;
+    chunks[index] = &chunks_[chunk_index];
+    PrefetchBytes({reinterpret_cast<const char*>(chunks[index]), sizeof(OpenChunk)});
+  }
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (chunks[index] != nullptr) chunks[index]->builder.PrefetchSpace(records[index]);
+  }
 }
 
 bool DistributionBatchBuilder::AddRecord(const RedoRecord& record, Lsn previous_chunk_end) {
@@ -69,6 +93,7 @@ void DistributionBatchBuilder::FinishBatch(std::string& encoded_chunks, std::vec
   encoded_chunks.reserve(max_bytes);
   chunks.reserve(chunks.size() + open_chunks.size());
   for (OpenChunk& chunk : open_chunks) {
+    if (&chunk != &open_chunks.back()) std::next(&chunk)->builder.PrefetchRecords();
     const size_t offset = encoded_chunks.size();
     const bool is_large = chunk.builder.GetRecordBytes() > kMaxRetainedChunkBytes;
     chunk.builder.FinishChunk(chunk.segment, chunk.previous, last_lsn_, /*should_compress=*/true, encoded_chunks);

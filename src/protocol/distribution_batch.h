@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,7 @@ class DistributionBatchBuilder {
 
   // Returns the chunk, and true if it is new.
   std::pair<OpenChunk&, bool> GetOrOpenChunk(SegmentId segment, Lsn previous);
+  void PrefetchChunks(std::span<const RedoRecord> records) const;
   void AddToChunk(OpenChunk& chunk, const RedoRecord& record);
 
   // Into `chunks_`, whose other elements are kept for their capacity.

@@ -6,3 +6,7 @@ hexad_add_test(protocol_test
     quorum_test.cc
     redo_operations_test.cc
   LIBRARIES hexad_protocol hexad_simulation)
+
+find_package(benchmark REQUIRED)
+add_executable(distribution_batch_benchmark distribution_batch_benchmark.cc)
+target_link_libraries(distribution_batch_benchmark PRIVATE ${HEXAD_MIMALLOC} hexad_protocol benchmark::benchmark_main)
