@@ -25,6 +25,19 @@ void UseHeapArena() {
 #endif
 }
 
+// By default, mimalloc returns free memory to the kernel sooner than a node's next frame or job needs it again. That
+// causes five in six of its page faults (journal/decisions/frame_schedule.md).
+void DelayHeapRelease() {
+#ifdef HEXAD_HAS_MIMALLOC
+  constexpr long kDelayMs = 5000;
+#if MI_MALLOC_VERSION < 212
+  mi_option_set(mi_option_decommit_delay, kDelayMs);
+#else
+  mi_option_set(mi_option_purge_delay, kDelayMs);
+#endif
+#endif
+}
+
 void AddDaemonCommand(CLI::App& app, ProcessKind kind, const std::string& description) {
   const auto directory = std::make_shared<std::string>();
   app.add_subcommand(std::string(GetKindName(kind)), description)
@@ -32,6 +45,7 @@ void AddDaemonCommand(CLI::App& app, ProcessKind kind, const std::string& descri
       ->callback([kind, directory] {
         EnableAutomaticRestart();
         if (kind == ProcessKind::kServer || kind == ProcessKind::kProxy) UseHeapArena();
+        if (kind == ProcessKind::kStorage) DelayHeapRelease();
         RunDaemon(kind, {std::filesystem::absolute(*directory)});
       })
       ->add_option("--dir", *directory, "The process's directory, written by `hexad init`")

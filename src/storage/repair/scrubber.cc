@@ -14,8 +14,9 @@ namespace {
 
 // The WAL is read once in this many periods.
 constexpr int kWalCheckPeriodCount = 10;
-// The pause after a pass over the files is this multiple of its duration, within these numbers of periods. A node with
-// little data would otherwise reread it every few seconds, which is half of its wake-ups while it is idle.
+// The pause after a pass over the files is one to two times this multiple of its duration, within these numbers of
+// periods. A node with little data would otherwise reread it every few seconds, which is half of its wake-ups while it
+// is idle.
 constexpr int kFilePauseRatio = 8;
 constexpr int kMinFilePausePeriodCount = 10;
 constexpr int kMaxFilePausePeriodCount = 120;
@@ -54,8 +55,10 @@ void Scrubber::Start() {
     }
   });
   Spawn([this] {
+    // The nodes of one machine start together, and would otherwise all read their WALs at the same times.
+    const int pause_ratio = kFilePauseRatio + static_cast<int>(store_.GetIncarnation() / 2 % kFilePauseRatio);
     for (Duration pass_duration{};;) {
-      Sleep(std::clamp(kFilePauseRatio * pass_duration, kMinFilePausePeriodCount * options_.scrub_period,
+      Sleep(std::clamp(pause_ratio * pass_duration, kMinFilePausePeriodCount * options_.scrub_period,
                        kMaxFilePausePeriodCount * options_.scrub_period));
       const TimePoint start_time = GetTime();
       VerifyFiles();
