@@ -66,6 +66,38 @@ the writer's link, which one machine does not have.
 The final comparison, with the writer distributing, had p99s of 7.9, 24 and 8.5 ms, and capacities of 366,000, 672,000 and 555,000/s against 863,000: 64%, and so a miss.
 The nodes took 63, 22 and 26 µs for each row change in those three loads. The first was not profiled, but fits all nodes starting to materialize together.
 
+## A second pass
+
+The same method, with `perf record -a` alone, on a host that took away no core. The build had [cheaper reads of etcd](idle_costs.md#etcd) and the first change below. Each column is one cluster.
+
+| Cores at capacity | 12 nodes | 600 nodes | 600 nodes, and log nodes distribute |
+|---|---|---|---|
+| Row changes/s, thousands; a load of 6 s each | 1,081 | 742, 771, 793 | 719, 681 |
+| Servers, proxy and load generator | 17.4 | 15 | 13 |
+| Data nodes: main loops | 3.3 | 7.6; 5.2 at 250,000/s | 7.3 |
+| Data nodes: materialization and I/O | 3.2 | 3.1 | 3.0 |
+| Log nodes | | 1.0 | 3.6 |
+| etcd, controllers and handshakes | 0.8 | 2.0 | 2.2 |
+| Idle | 7.3; the generator is the limit | 3.1 | 2.9 |
+
+That is 71% of the capacity of 12, and 65% with distribution by log nodes. No load had the burst of materialization, whose cost for each record was 1.4 times that of 12 nodes.
+
+**The least cost.** Twelve nodes take 0.64 µs for each record, materialization included, and 600 take 0.49 µs for each further record in their main loops and 0.43 in materialization.
+What remains is 4 cores that follow no rate: 6.8 ms a second on each node, for 5.5 frames, 6 polls and about 10 timers. A bare wake-up costs 50 to 75 µs, so these 27 wake-ups, with the WAL's completions, need 1 core.
+The rest is cache and TLB misses, in a flat profile: no function of Hexad but `AddRecords` has over 2%.
+
+| Change | Its own gain, on a busy machine with 60 nodes that get the frames of 600 |
+|---|---|
+| A chunk chain keeps its SCL, its tail and the index of its base beside its other fields | Searches and reads of links fell from 11% of the nodes' CPU to 3% |
+| mimalloc keeps a node's free memory for 5 s instead of 25 ms | 79 page faults a second instead of 488. With `madvise`, 2% of the profile instead of 15%. A node has 4 to 6 MiB more |
+| The pause between the scrubber's passes over the files differs between nodes | Unmeasured. The passes coincided, and took 11% of the nodes' CPU while they lasted |
+| `DistributionBatchBuilder` prefetches its chunks, and compresses small ones on the stack | `distribution_batch_benchmark`, for 50 ms at 750,000/s: 8.8 ms instead of 13.6 with cold caches, and 7.9 instead of 8.3 with warm ones; medians of three |
+| Prefetching the space of a chunk's records in `RedoIndex` | None: `AddRecords` stayed at 4% to 6%. Not kept |
+
+**What stands in the way.** Fewer wake-ups need longer frame intervals, which the heartbeat of 200 ms bounds, or rarer polls by standby controllers, whose `LagTracker` needs a reply every second:
+half a core (calculated). Distribution by log nodes builds every chunk six times, over half of it in LZ4. One distributor for each site would halve that, but double its link's load and what
+its failure moves to the writer. So a large local cluster still lets the writer distribute.
+
 ## Rejected
 
 - **Longer marks** merge more records into each chunk, but keep the burst, and spreading it afterwards doubles the lag.
