@@ -369,6 +369,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A deposed writer answered `hexad_last_commit_lsn()` as a replica](bugs/deposed_writer_answers_as_replica.md)
 - [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
+- [Concurrent bulk commits evicted each other's pages](bugs/bulk_commits_evict_each_other.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
 - [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
 - [After an accepted loss, an open snapshot read pages of the opened log](bugs/void_snapshot_reads_opened_log.md)
