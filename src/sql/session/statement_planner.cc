@@ -139,9 +139,8 @@ PlanLease StatementPlanner::TryAddPlan(const SessionStatement& statement) {
   return {std::move(plan), *statement.group, state_.context};
 }
 
-bool StatementPlanner::NeedsSparePlan(const PlanGroup& group) const {
-  return group.member_count > 1 && group.statement->description->table != nullptr &&
-         state_.context.speculative_reader.ExpectsCacheMisses();
+bool StatementPlanner::NeedsSparePlan(const PlanGroup& group) {
+  return group.member_count > 1 && group.statement->description->table != nullptr;
 }
 
 }  // namespace hexad::sql

@@ -75,7 +75,7 @@ class StatementPlanner {
   PlanPool& GetPool();
   // A lease lasts through a statement's reads. Without an idle plan, the loop's other sessions could not announce their
   // keys meanwhile, and would read them one by one.
-  [[nodiscard]] bool NeedsSparePlan(const PlanGroup& group) const;
+  static bool NeedsSparePlan(const PlanGroup& group);
   // Absent if other sessions cannot have an equal statement.
   std::optional<PlanKey> MakeKey(const ParsedStatement& syntax, std::span<const TypeId> declared_types,
                                  const Catalog* catalog);
