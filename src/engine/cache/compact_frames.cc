@@ -13,7 +13,7 @@ namespace {
 // A transaction that has not changed a cell this long after its frame's eviction has probably ended.
 constexpr Duration kUnchangedCellLifetime = 2s;
 // One loop keeps at most this fraction of the compact frames for such cells.
-constexpr size_t kUnchangedShareDivisor = 8;
+constexpr size_t kUnchangedShareDivisor = 4;
 
 }  // namespace
 

@@ -138,8 +138,8 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<bool> is_loading = false;
   // IsPartialPage(*page), for those who hold no latch.
   std::atomic<bool> is_partial = false;
-  // FramePool counts the frame as an inner node. Guarded by the latch.
-  bool is_inner_node = false;
+  // FramePool counts the frame as an inner node. Changed only under the latch.
+  std::atomic<bool> is_inner_node = false;
   // The page or cell was read for a transaction that has yet to change it. Changed only under the latch.
   std::atomic<bool> awaits_change = false;
 };

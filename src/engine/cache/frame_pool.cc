@@ -11,6 +11,10 @@ namespace {
 // Scanned pages may keep this fraction of the frames, which covers the read-ahead of concurrent scans.
 constexpr size_t kScanShareDivisor = 16;
 
+// While inner nodes take under half of the frames, only one in this many passes of the clock ages them, unless nothing
+// else can be evicted. A miss of one costs every transaction below it a further round of reads.
+constexpr size_t kInnerAgingPeriod = 16;
+
 // The first touch of a huge page can take milliseconds in a virtual machine. So while the cache grows, a background
 // loop keeps as many touched frames free as are in use, within these bounds.
 constexpr size_t kMinPrefaultedFrameCount = 2048;
@@ -53,8 +57,15 @@ Frame* FramePool::TryAllocateFrame(LoopIndex loop) {
   while (Frame* const frame = PopScannedFrame()) {
     if (frame->usage.load(std::memory_order_relaxed) == 0 && TryEvictPage(*frame, loop)) return frame;
   }
-  for (size_t step = 0; step < (Frame::kInnerUsage + 1) * frame_count_; ++step) {
-    Frame& frame = frames_[clock_hand_.fetch_add(1, std::memory_order_relaxed) % frame_count_];
+  constexpr size_t kSweepCount = Frame::kInnerUsage + 1;
+  const bool spares_inner_nodes = GetInnerNodeCount() < frame_count_ / 2;
+  for (size_t step = 0; step < 2 * kSweepCount * frame_count_; ++step) {
+    const size_t position = clock_hand_.fetch_add(1, std::memory_order_relaxed);
+    Frame& frame = frames_[position % frame_count_];
+    if (spares_inner_nodes && step < kSweepCount * frame_count_ && position / frame_count_ % kInnerAgingPeriod != 0 &&
+        frame.is_inner_node.load(std::memory_order_relaxed)) {
+      continue;
+    }
     if (const uint8_t usage = frame.usage.load(std::memory_order_relaxed); usage > 0) {
       frame.usage.store(usage - 1, std::memory_order_relaxed);
     } else if (TryEvictPage(frame, loop)) {
@@ -142,7 +153,8 @@ void FramePool::TakeFreeFrames(std::vector<Frame*>& frames) {
 }
 
 void FramePool::SetInnerNode(Frame& frame, bool is_inner_node) {
-  if (std::exchange(frame.is_inner_node, is_inner_node) == is_inner_node) return;
+  if (frame.is_inner_node.load(std::memory_order_relaxed) == is_inner_node) return;
+  frame.is_inner_node.store(is_inner_node, std::memory_order_relaxed);
   is_inner_node ? ++inner_node_count_ : --inner_node_count_;
 }
 
