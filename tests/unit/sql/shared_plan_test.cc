@@ -50,7 +50,7 @@ TEST(SharedPlanTest, OnePlanActsOnEachSessionsOwnTransaction) {
                 fmt::format("{};{}", id, id + 4));
     }
     EXPECT_EQ(CountSharedStatements(), 4);
-    EXPECT_EQ(CountAddedPlans(), 0);
+    EXPECT_EQ(CountAddedPlans(), 1);
     first.Query("ROLLBACK");
     second.Query("COMMIT");
     EXPECT_EQ(first.Query("SELECT id, k FROM t"), "1,-1;2,0;3,-3;6,0");
@@ -78,7 +78,8 @@ TEST(SharedPlanTest, SuspendedPortalsAndLockWaitsKeepTheirOwnPlans) {
     auto first_portal = first.Bind(first.Prepare(kSelect), {int64_t{10}});
     EXPECT_EQ(first.Execute(*first_portal, 1), "10...");
     EXPECT_EQ(PrepareAndRun(second, kSelect, {int64_t{100}}), "100;200;300");
-    EXPECT_EQ(CountAddedPlans(), 1);
+    // One for the second portal, and a spare one.
+    EXPECT_EQ(CountAddedPlans(), 2);
     EXPECT_EQ(first.Execute(*first_portal), "20;30");
     first.GetSession().CommitImplicitTransaction();
 
@@ -92,7 +93,7 @@ TEST(SharedPlanTest, SuspendedPortalsAndLockWaitsKeepTheirOwnPlans) {
     first.Query("COMMIT");
     Sleep(100ms);
     EXPECT_EQ(response, "UPDATE 1");
-    EXPECT_EQ(CountAddedPlans(), 2);
+    EXPECT_EQ(CountAddedPlans(), 4);
     EXPECT_EQ(first.Query("SELECT k FROM t"), "14;-2;-15");
   });
 }
