@@ -15,4 +15,4 @@ Rows in a pinned leaf are skipped, and a pinning commit reads eight times as far
 **Tests.** `ConcurrentLoadTest` had 252 restarts and 11,206 reads for 48 commits, and now has 29 and 1,618. On a busy local cluster, whose storage nodes then limit the rate, the load went
 from 27,000 to 31,000 rows/s to 80,000 to 87,000.
 
-**Cost.** Such commits take turns. The simulator charges no CPU time, and there the load is 0 to 40% slower than with repeated attempts.
+**Cost.** Such commits take turns. The simulator charges no CPU time, and there a nearly final version loaded 0 to 40% more slowly than repeated attempts did.

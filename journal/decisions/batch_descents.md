@@ -4,13 +4,13 @@
 With 2,048 connections it took 36% of a local session loop: descents 18, the commit 13, and the statements' calls 5.
 
 **Method.** All times are from a 32-core virtual machine that other work kept at 40 to 110 runnable tasks, so they are indications. One binary varied by a third.
-Instruction counts (callgrind) are exact. "The engine alone" is `ledger_benchmark --prefetch --defer --sessions 4096`, whose generator adds about 900 instructions.
+Instruction counts are from callgrind, with a million accounts. "The engine alone" is `ledger_benchmark --prefetch --defer --sessions 4096`, whose generator adds about 900 instructions.
 To compare variants of one function, a build drew one of eight at random for each call, and `perf` gave each one's share under the same conditions. That resolved about 5%.
 
 ## What a row change did
 
 One descent, whose result the lock and the commit reuse. There is no version cleanup, and the entries' key starts with the account, so no insertion is at the right edge.
-The descent was a state machine of about 14 steps. Each took a latch, which is a locked instruction, and prefetched seven cells: 3,300 instructions and about
+The descent was a state machine of about 11 steps. Nine took a latch, which is a locked instruction, and prefetched seven cells or more: 3,300 instructions and about
 80 prefetches for each key. The rest was 5,000 instructions in over 80 functions, on about ten buffers for each session, all cold among 4,096 sessions.
 
 ## Changes
@@ -48,7 +48,7 @@ So the goal of a half was **missed**: the gain is 15 to 39%.
 
 | Tried | Result |
 |---|---|
-| Seven pivots prefetched at once, all of an inner node's slots, or the second half of a leaf | Within 5% in a server. Fewer slots were 8% slower in the engine alone |
+| Seven pivots prefetched at once, all of an inner node's slots, or the second half of a leaf | Within 5% in a server. Without the leaf's slots, descents were 8% slower |
 | A dense array from page id to frame, in front of the page table | No gain: it misses the cache too |
 | A lone key through the batch's code | 7 to 19% slower for the whole row change. One descent is bound by latency, so it keeps the eight-way search |
 | One more field in the write set's row | The limit on a transaction's size counts rows by their size, so 200,000 indexed rows no longer fitted in 64 MiB. The row is packed into 72 bytes again |
