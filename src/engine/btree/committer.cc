@@ -207,6 +207,7 @@ void Committer::PreparePageIds(PageReserve& reserve, size_t page_count, PageLoad
   while (page_ids.size() < page_count && allocator_.ReserveExtent(page_ids, loader.GetContext())) {
   }
   std::vector<PageId> bitmaps;
+  bitmaps.reserve(page_ids.size());
   for (const PageId page_id : page_ids) bitmaps.push_back(PageGroup::FindContaining(page_id).GetBitmapPage());
   std::ranges::sort(bitmaps);
   bitmaps.erase(std::ranges::unique(bitmaps).begin(), bitmaps.end());
