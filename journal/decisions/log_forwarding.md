@@ -85,6 +85,16 @@ The same clusters ran small loads on both commit paths. 9943ee9 was not measured
 
 So the single `COPY` is 16% slower with log nodes, and the reads' p99 1.4 ms higher. The probable cause of the first is that the one disk takes twelve copies instead of six. Neither was profiled.
 
+Beside 9943ee9 there is only a comparison on four cores of a busy machine: `bench/compare_paths.py --scale 0.1`, six data nodes on tmpfs, median (range) of three alternating runs.
+It is too noisy to resolve 10%. It suggests no loss without log nodes, and one for `COPY` and reads with them, whose nine processes shared those cores.
+
+| | 9943ee9 | Without log nodes | With them |
+|---|---|---|---|
+| A lone commit's p50, ms | 0.77 (0.61 to 0.86) | 0.76 (0.65 to 0.91) | 0.74 (0.71 to 0.75) |
+| `COPY`, s | 0.31 (0.28 to 0.34) | 0.27 (0.27 to 0.52) | 0.40 (0.35 to 0.42) |
+| The large `UPDATE`, s | 0.17 (0.16 to 0.24) | 0.16 (0.15 to 0.17) | 0.14 (0.14 to 0.18) |
+| Replica reads' p50, ms | 0.84 (0.65 to 0.86) | 0.82 (0.57 to 1.14) | 1.21 (1.19 to 1.68) |
+
 ## What remains
 
 At 794,000/s on separate machines, in µs for each row change: the log's loops 0.60, the data streams 0.25, the replica's stream 0.10, and the tunnel with its kernel workers 1.75, clients' traffic included.
