@@ -287,7 +287,11 @@ std::optional<PageView> SessionSpeculativeReader::PeekOldVersion(PageId page_id,
 void SessionSpeculativeReader::AddMiss(PageId page_id, const Request& request, bool is_loading) {
   // The load in progress may be for another key.
   if (!request.is_final || is_loading) MarkUnresolved();
-  if (is_loading && is_lookahead_) return;
+  if (is_loading && is_lookahead_) {
+    // That starts or requests its upgrade. A compact frame can stay for seconds.
+    return request.needs_only_cell ? pool_.PrefetchLeaf(page_id, {request.key, request.use != Use::kRead}, GetLoop())
+                                   : pool_.PrefetchPage(page_id, GetLoop());
+  }
   Miss& miss = misses_.emplace_back(Miss{.page_id = page_id, .is_for_write = request.use == Use::kWrite});
   if (request.needs_only_cell) miss.query = {miss_keys_.CopyBytes(request.key), request.use != Use::kRead};
   ++outcome_.load_count;
