@@ -61,5 +61,8 @@ Descents still take half of the engine, 13 to 15% of a session loop: 1,850 instr
 the samples fall on prefetches, which wait for the virtual machine's nested address translation. The other 4,000 instructions have no function above 170.
 Link-time optimization at `-O3`, with higher inlining limits, removed 13% of all of them.
 
+On separate machines (c4d0b973, one profile at capacity) the descents took 10.6% of the writer's eight cores, and no other function of the engine 0.5%. Zeroing the frames of a cache that was
+still growing took 1.9%, in the background.
+
 Not built: samples of each node's keys beside the page, which on paper save at most a third of a descent and must follow every split; and batching the descents of several
 sessions, which needs the scheduler to run them in groups. Row locks are no limit on separate machines: at most 1% of the commits waited for one.
