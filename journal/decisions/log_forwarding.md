@@ -39,6 +39,16 @@ The quorum had become two whole sites of three, so one slow node left no slack. 
 | Eight unanswered frames were 16 ms of log, so the source's disk delayed its subscribers | 32 for log nodes |
 | At 794,000/s a batch was sealed every 8 ms, a third of the latency, and held 380 kB. Each of seven stages stores a batch whole, which made the latency 25 ms | The interval grows only until a batch has 192 KiB of records |
 
+On the next set of machines, with all of these together and one run each:
+
+| p50; p99, ms. Each is the upper bound of its bucket | The first version | Afterwards |
+|---|---|---|
+| Seal to quorum at 300,000/s | 8; 49 | 6; 12. The idle writer's empty commits took as long while the floor ran at that rate |
+| Append to seal at capacity (794,000 and 888,000/s) | 6; 25 | 2; 16 |
+| Seal to quorum there | 25; 49 | 16; 33 |
+
+The clients' p99 still missed its limit, and 750,000/s was not held: a client machine was then the bottleneck.
+
 Replacing a slow *distributor* by the spare was rejected: a hundred data nodes would subscribe again, and the quorum no longer needs it.
 
 **Cost.** With a site down, a stalled source pauses commits for 20 to 50 ms (`LogForwardingTest`).
@@ -97,6 +107,6 @@ It is too noisy to resolve 10%. It suggests no loss without log nodes, and one f
 
 ## What remains
 
-At 794,000/s on separate machines, in µs for each row change: the log's loops 0.60, the data streams 0.25, the replica's stream 0.10, and the tunnel with its kernel workers 1.75, clients' traffic included.
-So the aim of 1.5 µs for all of it is met by the writer's own threads (0.95), and **missed** with the tunnel (2.7). The tunnel took as much at 300,000/s as at 794,000, with 11,000 packets a
-second sent in both. So its cost now follows the packets, and the next gain is fewer acknowledgements, not fewer bytes.
+At 888,000/s on separate machines, in µs for each row change: the log's loops 0.66, the data streams 0.25, the replica's stream 0.11, and the tunnel with its kernel workers 1.8, clients' traffic included.
+So the aim of 1.5 µs for all of it is met by the writer's own threads (1.1), and **missed** with the tunnel (2.9). No function of those threads has over 1.6% of the machine, and the largest is LZ4.
+The tunnel took as much at 300,000/s as at 888,000, with 11,000 to 12,000 packets a second sent in both. So its cost now follows the packets, and the next gain is fewer of them, not fewer bytes.
