@@ -21,6 +21,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Delta files and long snapshots](decisions/delta_files.md)
 - [Pinned snapshots](decisions/pinned_snapshots.md)
 - [Reads in a cluster with slow copies](decisions/slow_copies.md)
+- [A small cache that thrashes under the large ledger](decisions/cache_thrashing.md)
 - [Old page versions in the cache](decisions/old_version_cache.md)
 - [Compact frames and wide read batches](decisions/compact_frames.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)

@@ -51,6 +51,9 @@ the last minute of three runs each. The redo memory is scaled from 16 GiB. The n
 CPU falls by 43%, not by half: the main loop, which also generates and checks the load here, is unchanged. With 40 copies and 200,000 pages, as many
 copies as a full node has, one run on a busy machine gave 0.22 writes, 23 MB/s and a disk use of 1.13. That is 4.7 records for each page, so 8 GiB would give about 0.43.
 
+What remains in the main loop is not work for each record. In a profile on a busy machine, system calls were 51% of the process: 29% submit the 1,000 WAL writes and 5,700 direct reads of each second,
+and 18% sleep and wake between them. Building and appending the chunks was 3%. So the last 7% would need fewer syncs or cached reads, which the benchmark's load rules out.
+
 ## Long snapshots
 
 Held redo goes to delta files, but stays in memory. So a snapshot of over 60 s may hold 70% of the redo memory, which is below the 75% at which

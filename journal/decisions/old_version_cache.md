@@ -23,3 +23,19 @@ from storage, and [took 4 to 35 times as long](../bugs/long_report.md) as at a n
   A pass that is too late loses nothing but speed.
 - **Versions leave as scanned pages do,** and the passes of one snapshot displace at most a 16th of a full cache. A table far beyond that is not cached for new snapshots either.
 - **A read at a new snapshot pays one comparison,** with the newest long snapshot.
+
+## Measurements
+
+An idle 32-core machine with six nodes, a cache of 256 MiB and 1,000,000 accounts under 100,000 uniform row changes/s. One sum over the table on the writer, in ms;
+three alternating runs. The sums at the old snapshot equalled that of its start.
+
+| Scan | 6249e1ec | With old versions |
+|---|---|---|
+| The first at a snapshot of 5 s | 174 to 203 | 89 to 128 |
+| The second | 165 to 206 | 77 to 114 |
+| At a new snapshot, just afterwards | 84 to 122 | 71 to 82 |
+
+The first scan has 0.61 to 0.80 of a new snapshot's speed, so the target of a half is met there. The effect on commits was not measured, nor was a table that takes over half of the cache.
+
+**An hour, with default settings.** 6249e1ec on six nodes of a busy machine, at 1,000 row changes/s. A report began on each of two replicas. The writer was killed after ten minutes, which promoted
+one of them, and the other was paused for 10 s after twenty. All 28 later scans returned the first one's result, the last at 3,682 s, and the load was verified. Without this cache they took up to five times as long as at a new snapshot.

@@ -16,6 +16,9 @@ The writer's metrics of that run were lost. These causes come from the code, and
 | Beyond the budget a hedge waited 16 times as long, even if only one relay had stalled | It leaves once a later request has been answered in time, which rules out a general slowdown. TCP's RACK detects losses so |
 | After 0.5 s without an admission, `LoadThrottle` admitted every waiter. They kept it over its limit, so the timeout stayed expired, and the cache thrashed for as long as the load lasted | The stalled reservations stop counting, and the queue moves on in order |
 
+The last two rules first had no limit. With latencies above the longest hedge delay, some requests are still answered in time, and an overloaded machine sent each read 1.6 times.
+Hedges beyond the budget now run up a debt of at most 8,192 reads, which a tenth of the other reads repays: 1.1 to 1.2 times.
+
 ## Measurements
 
 `SlowNodesTest`, in simulated time: 150 nodes on 30 hosts, a round trip of 2 to 3 ms, and 100 sessions with 16 reads in each transaction. An overcommitted host is paused half of the time,

@@ -480,6 +480,20 @@ TEST_F(CellReadTest, CellThatAwaitsChangeOutlastsEvictionOfItsFrame) {
   });
 }
 
+TEST_F(CellReadTest, InnerNodeOutlastsManyPassesOfTheClock) {
+  RunCellTest([&] {
+    const TreeId other_tree = writer->CreateTree();
+    writer->Run([&](Transaction& transaction) { PutRange(transaction, other_tree, 0, 300, kRow); });
+    // A root that has grown from a leaf counts as an inner node only once it has been loaded again.
+    for (int count = 0; count < 2; ++count) EvictLeaves(*writer);
+    EXPECT_EQ(GetValue(*writer->Begin(), other_tree, MakeKey(0)), kRow);
+    for (int count = 0; count < 2; ++count) EvictLeaves(*writer);
+    ResetCounts();
+    EXPECT_EQ(GetValue(*writer->Begin(), other_tree, MakeKey(0)), kRow);
+    EXPECT_EQ(CountReads(), 1);
+  });
+}
+
 TEST_F(CellReadTest, TwoAnnouncedKeysOfOneLeafTakeOneRead) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {
