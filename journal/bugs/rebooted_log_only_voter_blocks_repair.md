@@ -19,5 +19,5 @@ makes it durable before it reports it. It is still verified only at the writer's
 **Tests.** Both tests of `LogOnlyBaseTest`, which failed before the fix. The first ends with a recovery, which checks
 the record counts.
 
-**Cost.** None in messages or formats. If every log-only voter of a segment is behind the retained log, the wait
-remains.
+**Cost.** None in messages or formats. If every log-only voter of a segment is behind the retained log, one of them
+[leaves](../decisions/replacement_planner.md#log-only-voters-that-cannot-catch-up) instead.

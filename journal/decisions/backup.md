@@ -35,6 +35,14 @@ The archiver now reads that redo from the nodes, with the requests that gossip u
 redo is better, since nodes have no seal times. Giving the filled commits the time of their predecessor was rejected, because a restore would then have
 commits that began after its target. So the filled span stays unrestorable, and only the snapshots are saved.
 
-## Not done
+## What a snapshot reads and uploads
 
-An incremental snapshot reads every page of a changed segment, and uploads only the changed ones.
+An incremental snapshot read every page of a changed segment. A node keeps the highest LSN of each 16 pages, but scattered changes reach every such group.
+An LSN for each page would add 390 MB to a node's memory. Each page file now has its highest LSN too, since materialization
+writes only changed pages. A page is read if both bounds are above the last snapshot, or if it has a newer record in memory. Incremental transfers use the same test.
+
+A growing ledger is the worst case for full snapshots, since each is twice the previous one. With two segments, 9.7 million row changes and 718 MB of log, the store received
+2.10 GB, or 2.9 times the log: 0.9 for the log objects, and 2.0 for the first merge and the snapshots. The run of 200 s had no second merge, which adds at most 0.9.
+
+The bound of five fails for sparse updates of cold data: the snapshot at half of the retention uploads a page for each record of 65 bytes. A layer of redo in place
+of pages would fix that. It needs a new archive format, since an older reader would skip the layer and restore a wrong database, and it was not built.

@@ -10,7 +10,7 @@ on a busy disk. The limits were a throttle without a floor, one loop on each sid
 | Part | Choice | Rejected |
 |---|---|---|
 | Source | A connection whose first call fetches pages moves to a transfer loop. The main loop only locates the images | A stream protocol, which would repeat `RpcClient`'s reconnection and progress timeouts |
-| Target | Up to six loops, each with its own connections and preallocated files. A transfer takes one for each 32 MiB | Starting them on demand: at the limit on tasks, that would block the main loop |
+| Target | Up to eight loops, each with its own connections and preallocated files. A transfer takes one for each 32 MiB | Starting them on demand: at the limit on tasks, that would block the main loop |
 | Wire | The images of 64 pages in one buffer | Whole files: each copy has its own layout, so that means one source and its dead images |
 | Rate | It rises by 30% or falls by 20% every 20 ms, as the latencies of WAL writes and commits stay within twice their baselines, above a floor of 64 MiB/s | WAL latency alone, which does not see a congested link |
 | Sources | `PageImport` stores the batches of any `CopySource`: peers, or a backup | |

@@ -30,4 +30,25 @@ deadline for each copy would move healthy ones. A transfer that fails and repeat
 | A deadline for rebalancing | Its record ends with the move, so the next one would choose the stalled node again |
 | Discarding the last log-only voter of a site, to free its node | With a site and a node down, the other voters are no read quorum. That case stays a known issue |
 
-**Size.** The replacement logic has one path to start a learner and one to move it. The file is no shorter, because the rules for disk space and log-only voters remain.
+**Size.** The replacement logic has one path to start a learner and one to move it. The file had 518 lines before, 546 at first, and has 511 now. The last step removed no rule.
+It computes the retiring, faulty and growth-blocking members once, and shares four selectors with the other files of the controller, which grew by about as much.
+
+## Log-only voters that cannot catch up
+
+With three full copies left, a log-only voter that is behind every retained log has no base to jump to. The planner removed one to free its node, but step 4 then waited for the
+other voter of that site to reach the highest SCL, which it never could.
+
+Step 4 exists for the records whose quorum counted a leaving voter. A verified voter that has installed the joint membership has acknowledged nothing above its SCL
+under the old one. So if a change only removes log-only voters, their highest SCL bounds the target, and the one with the lowest SCL can always leave.
+`SegmentModel` has the step, and loses a commit if the leaving voter may be unverified.
+
+## The stalled learner beside the last log-only voter
+
+Site c is down, b2 is dead, the learner on b3 is stalled, and b4 holds site b's second vote. Nothing was built, because no change of the planner alone is safe:
+
+| Option | Obstacle |
+|---|---|
+| Remove the voter on b4, or discard its copy | Site b then has one vote, so site c alone is a read quorum, and it lacks the commits of the outage |
+| First add a log-only voter on b3 | Its start point needs a write quorum of full copies. It could take over b4's, but b3 is the node that cannot fetch or store |
+| Put the learner on b4 beside that voter | A node, its WAL and its append streams identify a copy by its segment |
+| Let the voter on b4 fetch pages, and then call it full | The best option. It changes the manifest, the meaning of a copy's base during the transfer, and the writer's count of full copies |

@@ -55,9 +55,29 @@ All on one machine of 32 cores with a load average of 130 to 270, nine nodes and
 | 358,000 pages (2.9 GB of compressible rows, 1.25 GB stored in all), idle, cold cache | 51.5, 73.6, 74.6 s | 21.8, 43.1, 44.8 s |
 
 The changes were not measured separately. The second row is limited by the shared cores, so it says nothing about a disk's
-limit; the half duty is checked only in the simulator. The tree check still passes through one loop of the writer, at 2 MiB for
-each round trip: by calculation 28 hours for 40 TB at 5 ms. Beyond that, the nodes would have to check the leaves.
+limit; the half duty is checked only in the simulator. The tree check then still passed through one loop of the writer, at 2 MiB for
+each round trip: by calculation 28 hours for 40 TB at 5 ms.
 
 A starting node also read its page files' indexes one by one, and now reads 32 at once. With real processes and 260 small
 files the difference was within the noise (0.35 to 0.84 s, against 0.36 to 0.64 s). In the simulator, with 62 files in one
 copy and 10 ms for each disk operation, the start fell from 1.70 to 0.49 s.
+
+## The nodes check the leaves
+
+40 TB are 4.9 billion pages, so an hour leaves 0.7 µs for each page in any one thread. The writer spent 9 µs on each, and received all of them.
+
+| Option | Verdict |
+|---|---|
+| Sum a hash of each leaf's bounds while the copies are compared, and match it with the parents' sum | No second read, but it needs one snapshot for the whole run, and names no page |
+| Send each leaf's separators to its node | The same bytes as the chosen one, and the node would know the engine's rules |
+| A new kind of batched read | It would share the node's page cache and the queues of the sessions' reads |
+| **Outlines.** A node checks the slots and the order of keys, and returns the header, the cell count, the smallest value size, the first and last key, and the flagged cells | Chosen. The node knows only `protocol/keyed_cell.h`. The writer reads any leaf whose outline is missing or shows a fault, so one function still names every fault |
+
+- A leaf in the writer's cache is checked there, as before, since queries use that copy.
+- Leaves finish in key order, so resumption is unchanged. A batch has an eighth of the leaves checked at its snapshot, from 256 to 65,536. A fixed large batch
+  would make no progress where snapshots expire within a second, and a small one would send each of 600 nodes a request for a page or two.
+- Each new snapshot needs up to 75,000 bitmaps. They were read one at a time, which at 1 ms takes longer than a snapshot lives. Those of one parent are now read together.
+- The query travels in `DigestPagesRequest`, and an older node replies nothing, so the writer reads those leaves.
+
+On four cores of a busy machine, with 432 MB and one run each, the writer's CPU time fell from 0.93 to 0.12 s. In a profile of that version, the busiest thread
+spent about 0.5 µs on each page: two hash lookups, six key comparisons and three bitmaps. It now has an array, three comparisons and two bitmaps. That step was not measured by itself.
