@@ -46,3 +46,8 @@ A growing ledger is the worst case for full snapshots, since each is twice the p
 
 The bound of five fails for sparse updates of cold data: the snapshot at half of the retention uploads a page for each record of 65 bytes. A layer of redo in place
 of pages would fix that. It needs a new archive format, since an older reader would skip the layer and restore a wrong database, and it was not built.
+
+## Restore speed
+
+On one disk, a restore fills six copies at 168 MB/s each, or 52% of that disk's rate for writes alone. The same disk also serves the store and the reads of five transfers, and does a TLS copy at only 0.67 GB/s.
+So one disk cannot show the target of 70%, and no cause in the code was looked for. It needs a run on separate machines.

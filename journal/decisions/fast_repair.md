@@ -37,5 +37,26 @@ One WAL range for all shared copies was not built. It would still be read from t
 
 ## Results
 
-No rate has been measured on idle cores, for the whole or for any part. `scripts/bench segment` and `scripts/bench full-segment` do that.
-Nothing was done for `hexad verify`, whose writer still reads every leaf.
+An idle machine of 32 cores, tmpfs, and a segment of 2.17 GB. Each figure is one run. Only the runs of 9943ee9 and those with eight loops alternated.
+
+| GB/s | 9943ee9 | Six loops | Eight loops |
+|---|---|---|---|
+| Idle | | 2.12, and 2.27 with 5 GiB | 2.57, 2.63 |
+| A site down | 0.57, 0.77, 0.78 | 1.93 | 2.57, 2.54 |
+| Under load | | 1.89 | 1.74, 2.00 |
+| The load's p99 in ms, before and during | | 7.9, 26 | 5.2, and 44 and 36 |
+| The load's rate | | 96% | 76%, 78% |
+
+The output of a third run with eight loops was lost, and a segment of 9.9 GiB had not been loaded after 85 s.
+
+**What limits the rate.** Each side takes 2.4 CPU s for a GB, and no thread is saturated: a receiving loop is half busy, and moves 0.35 GB/s, not the 0.7 that was assumed. It waits
+for its file's `fallocate` (0.35 s for a GB on tmpfs), for its writes, and for four thread switches in each stripe. In a profile, context switches take a quarter and `memmove` under a tenth.
+More loops were the cheapest remedy. Allocating the next file ahead would gain at most an eighth.
+
+**Latency under load is not solved.** Slow commits begin 0.4 s into a transfer, once the throttle has stopped limiting it. Neither of its signals reacts: with a tolerance of
+a third in place of twofold, the transfer ran at 1.81 GB/s, and p99 was 40 ms. So the delay is outside the WAL and the quorum. The candidates are the writer's page reads, and
+the scheduling of the load's eight Python threads on the same machine; a node's fill showed it with cached rows too, which points to the second. The delay grows with the number of loops, so a transfer
+that starts under load now takes four. That is unmeasured. The next step is the same run with a native load on other cores, and the writer's histograms of commit phases.
+
+**A site's return.** With 2 GB on each node and 70,000 scattered updates, the peers still had the redo after the outage of 51 s: the site fetched 10 MB and no page, in 0.4 s. With 40 copies of 1.6 MB and a hot
+load, it fetched 135 MB of pages in 1.1 s, although 20 s of redo are about 10 MB. Each chunk there is a read of its own, so pages are the cheaper offer, and they are bounded by the copy's size. A new node filled at 1.64 GB/s.

@@ -81,3 +81,8 @@ copy and 10 ms for each disk operation, the start fell from 1.70 to 0.49 s.
 
 On four cores of a busy machine, with 432 MB and one run each, the writer's CPU time fell from 0.93 to 0.12 s. In a profile of that version, the busiest thread
 spent about 0.5 µs on each page: two hash lookups, six key comparisons and three bitmaps. It now has an array, three comparisons and two bitmaps. That step was not measured by itself.
+
+On an idle machine, `scripts/bench verify` took 0.91 s for 143 MiB and 5.98 s for 1.4 GiB, in one run. That gives 25 min for a node's 400 GB. The writer's busiest thread took 0.030
+and 0.150 s, or 0.7 µs for a page and 59 min for 40 TB. Most of that is in the tree check, which follows the comparison, so **the hour is missed**, by up to 25 min. Those batches had a few thousand
+leaves, so they pay more for wake-ups than full ones, but bitmaps of 1.3 GB miss the cache. No function of the check has over a ninth of that thread's profile. What remains is to divide the trees'
+key ranges among several loops, with shared bitmaps. That would also take the check off the loop that serves the replicas.

@@ -23,6 +23,9 @@ constexpr Duration kSlowSourceCheckPeriod = 500ms;
 constexpr Duration kMinSlowRequestDuration = 50ms;
 // A transfer uses one more loop for each so many stripes: by default 32 MiB.
 constexpr size_t kStripesPerLoop = 64;
+// For a transfer that starts while the volume is committing. With six and eight loops, the clients' p99 rose threefold
+// and eightfold, which CatchUpThrottle did not see. See journal/decisions/fast_repair.md.
+constexpr size_t kMaxLoadedLoopCount = 4;
 
 ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
   return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
@@ -226,8 +229,10 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   const PageWriteLock lock(copy);
   const TimePoint start_time = GetTime();
   Job job{copy, PlanTransfer(copy, sources)};
+  size_t max_loop_count = transfer_loops_.size();
+  if (store_.GetEpochs().IsVolumeCommitting()) max_loop_count = std::min(max_loop_count, kMaxLoadedLoopCount);
   // Each loop may leave a file incomplete, which a node that is short of space would have to clean.
-  const size_t max_loop_count = store_.GetDiskSpace().IsReclaiming() ? 1 : transfer_loops_.size();
+  if (store_.GetDiskSpace().IsReclaiming()) max_loop_count = 1;
   const size_t loop_count = std::clamp<size_t>(job.plan.stripes.size() / kStripesPerLoop, 1, max_loop_count);
   PageImport import(store_, copy, transfer_loops_.first(loop_count), GetSpaceUse(store_.GetDiskSpace(), copy));
   // The pages supersede these chunks.
