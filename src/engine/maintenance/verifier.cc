@@ -103,7 +103,8 @@ class Verifier {
   }
 
   void CountVisit(size_t cost = kPageVisitCost) {
-    if ((cost_since_yield_ += cost) < kCostPerYield) return;
+    cost_since_yield_ += cost;
+    if (cost_since_yield_ < kCostPerYield) return;
     cost_since_yield_ = 0;
     Yield();
     if (monitor_ != nullptr && !monitor_->ReportProgress(page_count_)) throw Interruption();

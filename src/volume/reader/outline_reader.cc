@@ -153,7 +153,8 @@ class OutlineReader::Call {
       for (const size_t index : part.indexes) {
         std::string_view encoded;
         const bool is_present =
-            rank < reply.outline_sizes_size() && ConsumeBytes(contents, reply.outline_sizes(rank++), encoded);
+            rank < reply.outline_sizes_size() && ConsumeBytes(contents, reply.outline_sizes(rank), encoded);
+        ++rank;
         if (const std::optional<PageOutline> outline = is_present ? DecodePageOutline(encoded) : std::nullopt) {
           visit_(index, *outline);
         } else {
