@@ -13,6 +13,6 @@ the loop's other commits had taken those page ids. Pinning then repeated two des
 Rows in a pinned leaf are skipped, and a pinning commit reads eight times as far ahead. The estimate of new pages was too low for random keys, which cost one more attempt. `hexad bench` prints the error.
 
 **Tests.** `ConcurrentLoadTest` had 252 restarts and 11,206 reads for 48 commits, and now has 29 and 1,618. On a busy local cluster, whose storage nodes then limit the rate, the load went
-from 27,000 to 31,000 rows/s to 80,000 to 87,000.
+from 27,000 to 31,000 rows/s to 80,000 to 87,000. On separate machines a later load, with 64 MiB of cache and so not the same case, reached 889,000 entries/s.
 
 **Cost.** Such commits take turns. The simulator charges no CPU time, and there a nearly final version loaded 0 to 40% more slowly than repeated attempts did.
