@@ -20,13 +20,15 @@ Every limit was a count or a fixed time, and so none tightened under overload.
 - `ConnectionPacer` spaces a node's attempts by 32 times their recent duration, and at most 1 s. So about one node in 32 is in a handshake, on any machine. Since a copy
   needs a connection before it can fetch, that paces the fetches too. In a small cluster the first few connections serve every copy.
 - The turns have jitter. Without it the simulated nodes stayed in step, measured each other's bursts, and needed 27 s instead of 19.
+- The controller marks a lagging copy as urgent if the others are no write quorum, and it gets the next turn. Otherwise one more failure would hold VDL until the site had
+  nearly caught up: 9.4 s instead of 3.6 in `SiteReturnStormTest`, and possibly beyond the 30 s after which writes wait.
 - A copy asks its connected peers first, and the one in its own site last. Its round ends as soon as the writer has supplied what it lacked.
 
 Learners and log copies are not paced: commits may wait for them, and there are few.
 
 **Cost.** The site is complete after about 8,000 / 300 = 27 s on that machine (calculated), however short the outage was.
 
-**Test.** `SiteReturnStormTest`, with 60 nodes on one simulated core. In the worst second, handshakes of 1 and 4 ms take 19% and 34% of it. Before, they took 86% and all of
+**Test.** `SiteReturnHandshakeTest`, with 60 nodes on one simulated core. In the worst second, handshakes of 1 and 4 ms take 19% and 34% of it. Before, they took 86% and all of
 it, with 1,050 to 1,100 connections instead of 470.
 
 ## Five minutes at 750,000 row changes/s

@@ -88,7 +88,7 @@ The rest is cache and TLB misses, in a flat profile: no function of Hexad but `A
 
 | Change | Its own gain, on a busy machine with 60 nodes that get the frames of 600 |
 |---|---|
-| A chunk chain keeps its SCL, its tail and the index of its base beside its other fields | Searches and reads of links fell from 11% of the nodes' CPU to 3% |
+| A chunk chain keeps its SCL, its tail and the index of its base beside its other fields | Searches and reads of links fell from 11% of the nodes' CPU to between 3% and 5% |
 | mimalloc keeps a node's free memory for 5 s instead of 25 ms | 79 page faults a second instead of 488. With `madvise`, 2% of the profile instead of 15%. A node has 4 to 6 MiB more |
 | The pause between the scrubber's passes over the files differs between nodes | Unmeasured. The passes coincided, and took 11% of the nodes' CPU while they lasted |
 | `DistributionBatchBuilder` prefetches its chunks, and compresses small ones on the stack | `distribution_batch_benchmark`, for 50 ms at 750,000/s: 8.8 ms instead of 13.6 with cold caches, and 7.9 instead of 8.3 with warm ones; medians of three |

@@ -55,7 +55,8 @@ A third set of machines, with an older processor in the writer. Both clusters ra
 | 3 | 508,000; 333,000; 1,246,000 | 10.4; 11.6 | 402; 449 |
 
 - The first start [never founded etcd](../bugs/etcd_hedges_cause_handshake_storm.md). Meanwhile 9943ee9 alone reached 316,000, 347,000 and 344,000/s, so the idle neighbour may cost it a tenth.
-- Before the first round's run, the writer once refused writes for one segment. That was not examined.
+- Before the first round's run, the writer once refused writes for one segment. Its log was not kept, and two later starts had no refusal. A writer opens as soon as each segment has a
+  read quorum, so three nodes that are still connecting would explain it, as I12 requires; that is unconfirmed.
 - Neither refusal of the first outage came back. The random stalls hit no log node this time. The floor was not run at 300,000/s, so that run has no latency limit to compare with.
 - 750,000/s needs about 7 µs for each row change. The session loops alone take 6 to 8.5, spread over hundreds of functions. Not tried: plans shared between sessions, since each of 4,096
   has its own and finds it cold; profile-guided optimization; and building no chunks on the writer while distributors deliver them.

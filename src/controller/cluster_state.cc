@@ -6,6 +6,7 @@
 #include <set>
 
 #include "controller/learner_space.h"
+#include "controller/segment_health.h"
 #include "metadata/history.h"
 #include "protocol/cuts.h"
 #include "runtime/check.h"
@@ -205,6 +206,9 @@ void ClusterState::AddCatchUpTargets(const Node& node, pb::NodeStatusRequest& re
     pb::NodeStatusRequest::CatchUpTarget& target = *request.add_catch_up_targets();
     target.set_segment(copy.segment());
     target.set_lsn(lag_tracker_.GetExpectedLsn(copy, node.status_request_time).GetValue());
+    if (!HasSegment(copy.segment())) continue;
+    const Segment& segment = GetSegment(copy.segment());
+    target.set_is_urgent(!segment.rule.IsWriteQuorum(SegmentHealth(*this, segment).SelectAcknowledging()));
   }
 }
 

@@ -47,6 +47,7 @@ hexad_add_library(storage
     pages/redo_application.cc
     repair/catch_up_offer.cc
     repair/catch_up_throttle.cc
+    repair/connection_pacer.cc
     repair/delta_transfer.cc
     repair/file_check.cc
     repair/gossip.cc

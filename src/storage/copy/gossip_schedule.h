@@ -15,7 +15,7 @@ class GossipSchedule {
   [[nodiscard]] bool IsRunning() const { return is_running_; }
   // Returns true if the calling fiber now owns the copy's rounds, until it calls Finish.
   [[nodiscard]] bool TryStart() { return !std::exchange(is_running_, true); }
-  void Finish() { is_running_ = false; }
+  void Finish() { is_running_ = is_urgent = false; }
 
   // A request stays pending until the next round begins.
   [[nodiscard]] bool IsRoundRequested() const { return is_round_requested_; }
@@ -34,6 +34,8 @@ class GossipSchedule {
     return requested_lsn_ > tail && requested_lsn_ != required_lsn_ && requested_lsn_ != Lsn::GetMax();
   }
 
+  // As in the controller's last CatchUpTarget.
+  bool is_urgent = false;
   // When the periodic comparison last chose a peer of this copy, and how often it has.
   TimePoint comparison_time;
   size_t comparison_count = 0;

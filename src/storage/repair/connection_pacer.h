@@ -1,12 +1,9 @@
 #pragma once
 
-#include <algorithm>
-#include <mutex>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "runtime/environment.h"
-#include "runtime/fiber.h"
-#include "runtime/probe.h"
 #include "runtime/synchronization.h"
 
 namespace hexad::storage {
@@ -19,28 +16,30 @@ class ConnectionPacer {
  public:
   explicit ConnectionPacer(Environment& environment) : environment_(environment) {}
 
-  // Suspends until the next attempt may start, in the order of the calls. Uses no turn if `is_needed` has become false.
-  void WaitForTurn(absl::FunctionRef<bool()> is_needed) {
-    const std::scoped_lock lock(mutex_);
-    if (!is_needed()) return;
-    // The nodes of a site return together, and must not take their turns together.
-    const Duration interval = std::min(kTimeShareDivisor * connection_time_, kMaxInterval);
-    const Duration jitter = interval * static_cast<uint8_t>(environment_.DrawRandom()) / UINT8_MAX;
-    RecordProbe("storage.connection_paced");
-    SleepUntil(std::max(last_turn_time_ + interval / 2, GetTime()) + jitter);
-    if (is_needed()) last_turn_time_ = GetTime();
-  }
+  // Suspends until the next attempt may start, or `is_needed` is false. Turns go in the order of the calls, but first
+  // to those for which `is_urgent` is true by then. `is_urgent` is called only while `is_needed` is true.
+  void WaitForTurn(absl::FunctionRef<bool()> is_needed, absl::FunctionRef<bool()> is_urgent);
 
   // `duration` lasted until the first reply. A timeout is no sample, since the peer may be down.
   void RecordConnection(Duration duration) { connection_time_ += (duration - connection_time_) / kSampleCount; }
 
  private:
-  static constexpr int kTimeShareDivisor = 32;
   static constexpr int kSampleCount = 4;
-  static constexpr Duration kMaxInterval = 1s;
+
+  struct Waiter {
+    absl::FunctionRef<bool()> is_needed;
+    absl::FunctionRef<bool()> is_urgent;
+    Event released;
+  };
+
+  // Returns once nobody waits.
+  void GrantTurns();
+  // Returns false if none remains.
+  bool ReleaseUnneededWaiters();
 
   Environment& environment_;
-  FiberMutex mutex_;
+  std::vector<Waiter*> waiters_;
+  bool is_granting_ = false;
   Duration connection_time_ = 5ms;
   TimePoint last_turn_time_ = TimePoint::min();
 };

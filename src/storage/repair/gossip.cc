@@ -240,7 +240,9 @@ void Gossip::HandleStatusRequest(const pb::NodeStatusRequest& request) {
   if (request.has_all_catch_up_targets()) target_list_time_ = GetTime();
   for (const pb::NodeStatusRequest::CatchUpTarget& target : request.catch_up_targets()) {
     const auto entry = store_.GetCopies().find(target.segment());
-    if (entry != store_.GetCopies().end()) RequestRecords(entry->second, Lsn::FromValue(target.lsn()));
+    if (entry == store_.GetCopies().end()) continue;
+    entry->second->gossip.is_urgent = target.is_urgent();
+    RequestRecords(entry->second, Lsn::FromValue(target.lsn()));
   }
 }
 
@@ -422,11 +424,14 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
   }
   const Duration hedge_delay = NeedsOneSource(copy) ? kConnectionHedgeDelay : 0ms;
   const bool awaits_connected_peers = is_paced && unconnected.size() < answers->pending_count;
-  Spawn([=, this] {
+  Spawn([=, this, &copy] {
     for (bool is_hedge = awaits_connected_peers; const Candidate& candidate : unconnected) {
       if (std::exchange(is_hedge, true) && hedge_delay > 0ms) Sleep(hedge_delay);
-      if (is_paced)
-        connection_pacer_.WaitForTurn([&] { return answers->are_needed && NeedsConnection(*candidate.peer); });
+      if (is_paced) {
+        // The round holds `copy` while its answers are needed.
+        connection_pacer_.WaitForTurn([&] { return answers->are_needed && NeedsConnection(*candidate.peer); },
+                                      [&] { return copy.gossip.is_urgent; });
+      }
       if (!answers->are_needed) return;
       Spawn([ask_peer, candidate] { ask_peer(candidate); });
     }

@@ -8,6 +8,7 @@
 #include "controller/controller.pb.h"
 #include "rpc/rpc_client.h"
 #include "simulation/cluster/page_engine.h"
+#include "storage/peer.pb.h"
 
 namespace hexad::simulation {
 namespace {
@@ -197,24 +198,33 @@ TEST_F(StormTest, SiteReturnsAndLogOnlyVotersLeaveWithoutPausingCommits) {
   });
 }
 
-// The parameter is the CPU time of each side of a handshake, in microseconds.
-class SiteReturnStormTest : public StormTest, public testing::WithParamInterface<int> {};
+class SiteReturnStormTest : public StormTest {
+ protected:
+  SiteReturnStormTest() { configuration_.log_nodes_per_site = 3; }
 
-INSTANTIATE_TEST_SUITE_P(HandshakeTimes, SiteReturnStormTest, testing::Values(1000, 4000));
+  void SetSiteCutOff(bool is_cut_off) {
+    SetSiteIsolated(is_cut_off);
+    cluster_->SetLinksBlocked({&writer_->GetMachine()}, cluster_->ListMachinesInSite("c"), is_cut_off);
+  }
 
-TEST_P(SiteReturnStormTest, PeerHandshakesLeaveMostOfSharedProcessorToCommits) {
-  configuration_.log_nodes_per_site = 3;
-  RunTest([&] {
-    const auto set_site_cut_off = [&](bool is_cut_off) {
-      SetSiteIsolated(is_cut_off);
-      cluster_->SetLinksBlocked({&writer_->GetMachine()}, cluster_->ListMachinesInSite("c"), is_cut_off);
-    };
+  // VDL, as `node_name` has heard it.
+  Lsn FetchNodeDurableLsn(const std::string& node_name) {
+    RpcClient client(cluster_->GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(), *EventLoop::GetCurrent(),
+                     SimulatedCluster::GetAddress(cluster_->GetMachine(node_name)));
+    const auto reply = client.Call<pb::CompareCopiesReply>(pb::CompareCopiesRequest(), GetTime() + 5s);
+    return Lsn::FromValue(reply.value().progress().durable_lsn());
+  }
+
+  void CommitDuringOutage() {
     Sleep(2s);
-    set_site_cut_off(true);
+    SetSiteCutOff(true);
     CommitUntil([end_time = GetTime() + 4s] { return GetTime() > end_time; }, 10s);
+  }
 
+  // Moves the data nodes to one processor, and returns their names.
+  std::set<std::string> ShareProcessor(Duration handshake_time) {
     const auto processor = std::make_shared<SimulatedProcessor>();
-    processor->handshake_time = GetParam() * 1us;
+    processor->handshake_time = handshake_time;
     processor->loop_run_time = 2us;
     std::set<std::string> node_names;
     for (Machine* node : cluster_->GetNodes()) {
@@ -222,6 +232,19 @@ TEST_P(SiteReturnStormTest, PeerHandshakesLeaveMostOfSharedProcessorToCommits) {
       node->processor = processor;
       node_names.insert(node->name);
     }
+    return node_names;
+  }
+};
+
+// The parameter is the CPU time of each side of a handshake, in microseconds.
+class SiteReturnHandshakeTest : public SiteReturnStormTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(HandshakeTimes, SiteReturnHandshakeTest, testing::Values(1000, 4000));
+
+TEST_P(SiteReturnHandshakeTest, PeerHandshakesLeaveMostOfSharedProcessorToCommits) {
+  RunTest([&] {
+    CommitDuringOutage();
+    const std::set<std::string> node_names = ShareProcessor(GetParam() * 1us);
     std::map<int64_t, size_t> connection_counts_by_second;
     size_t connection_count = 0;
     cluster_->GetSimulator().GetNetwork().SetConnectObserver(
@@ -231,16 +254,32 @@ TEST_P(SiteReturnStormTest, PeerHandshakesLeaveMostOfSharedProcessorToCommits) {
           ++connection_counts_by_second[cluster_->GetSimulator().GetTime() / 1s];
           ++connection_count;
         });
-    set_site_cut_off(false);
+    SetSiteCutOff(false);
     CommitUntil([&] { return FetchClusterStatus().lagging_copy_count() > 0; }, 5s);
     CommitUntil([&] { return FetchClusterStatus().lagging_copy_count() == 0; }, 30s);
     cluster_->GetSimulator().GetNetwork().SetConnectObserver(nullptr);
 
     for (const auto& [second, count] : connection_counts_by_second) {
-      EXPECT_LT(2 * processor->handshake_time * count / 1ms, 500) << "in second " << second;
+      EXPECT_LT(2 * GetParam() * 1us * count / 1ms, 500) << "in second " << second;
     }
     // Each returning node needs at most one source for each copy, and a source serves several.
     EXPECT_LT(connection_count, kNodesPerSite * 30);
+  });
+}
+
+TEST_F(SiteReturnStormTest, SegmentsWithoutWriteQuorumCatchUpFirst) {
+  RunTest([&] {
+    CommitDuringOutage();
+    ShareProcessor(4ms);
+    SetSiteCutOff(false);
+    CommitUntil([&] { return FetchClusterStatus().lagging_copy_count() > 0; }, 5s);
+    cluster_->GetMachine("b3").Pause();
+    CommitUntil([end_time = GetTime() + 1s] { return GetTime() > end_time; }, 5s);
+    Lsn commit_lsn;
+    writer_->UseVolume([&](volume::Volume& volume) { commit_lsn = volume.GetDurableLsn(); });
+    CommitUntil([&] { return FetchNodeDurableLsn("a1") >= commit_lsn; }, 6s);
+    // Of the site's 800.
+    EXPECT_GT(FetchClusterStatus().lagging_copy_count(), 300);
   });
 }
 
