@@ -21,4 +21,5 @@ On the same machines, two more such starts had a writer after 56 and 45 s. A clu
 
 **Three searches for each node.** A starting node's registration, its poll of the revocations and its poll of the members' records each tried every member, on connections of their own.
 The two polls now wait for the first reply, and the registration's timeout doubles up to 8 s, so that a long queue of handshakes is not abandoned for good. With 60 nodes and four of nine
-members running, on a busy machine, those members held 297 connections instead of 772, and their supervisors took 0.13 cores instead of 0.24. The effect on a start of 600 is unmeasured.
+members running, on a busy machine, those members held 297 connections instead of 772, and their supervisors took 0.13 cores instead of 0.24. On separate machines, one start of 600 then had a writer after 19 s, against 22 and 23 s in two
+without that change, each on other machines. etcd answered only after about 17 s; what takes that time was not profiled.
