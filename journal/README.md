@@ -359,6 +359,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [With log nodes, a replica could read an outdated page after a failover](bugs/indexed_page_skips_data_chunks.md)
 - [A prefetch hint could suspend while it used a shared plan](bugs/hint_suspends_in_shared_plan.md)
 - [A query that read a sequence as a table could use its freed definition](bugs/plan_outlives_sequence_definition.md)
+- [A shared query that named a table twice failed after any schema change](bugs/repeated_table_fails_shared_plan.md)
 - [A replica that cannot read etcd cannot read a new segment](bugs/replica_needs_etcd_for_new_segment.md)
 - [A recovery began to use a log segment that had no read quorum](bugs/log_segment_used_without_read_quorum.md)
 - [An etcd election restarted the writer's timeout](bugs/etcd_election_restarts_writer_timeout.md)
