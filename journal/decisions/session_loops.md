@@ -115,4 +115,4 @@ Each was toggled at 750,000/s.
   linearizable reads that servers and controllers make ten times a second, each of which involves all members. A longer
   period would lengthen a failover by as much, and was not tried.
 - pgbench prepares each line of each script separately, about 250 statements per connection with `ledger.py`, and their
-  plans miss the processor's cache. That is roughly a quarter of the writer's time there. Sharing equal plans was not built.
+  plans miss the processor's cache. That is roughly a quarter of the writer's time there. Sharing equal plans [came later](cold_sessions.md).

@@ -10,7 +10,7 @@ the range of three runs unless stated.
 
 A plan belongs to one session and keeps its buffers; each expression node keeps its last result. The plan is checked by
 comparing one catalog version. `UPDATE` and `DELETE` by primary key lock and read in one descent, without a snapshot.
-Sharing plans between sessions was not tried: it would save memory, but needs separate execution state.
+Sharing plans between sessions [came later](cold_sessions.md).
 
 `statement_benchmark` runs ledger transactions that roll back, and reports the cost of a statement:
 
