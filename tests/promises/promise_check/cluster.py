@@ -185,7 +185,9 @@ class Cluster(ClusterDirectory):
             if (process_id := self.get_pid(name)) is None:
                 return True
             try:
-                return all(read_stat_fields(task)[0] in "TZ" for task in list_tasks(process_id))
+                # A pause does not stop a server's memory holder, which only waits for the server's exit.
+                tasks = [task for task in list_tasks(process_id) if (task / "comm").read_text() != "hexad-memory\n"]
+                return all(read_stat_fields(task)[0] in "TZ" for task in tasks)
             except (FileNotFoundError, ProcessLookupError):
                 return False
 
