@@ -1,5 +1,6 @@
 #include "protocol/compact_cell.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/operation_reader.h"
@@ -41,9 +42,9 @@ PageSummary SummarizePartialPage(const Page& page) {
 }  // namespace
 
 CompactCell::CompactCell(const PageSummary& summary, std::string_view key) : summary_(summary), key_bytes_(key.size()) {
-  bytes_.reserve(key.size() + summary.cell.size());
-  bytes_.insert(bytes_.end(), key.begin(), key.end());
-  bytes_.insert(bytes_.end(), summary.cell.begin(), summary.cell.end());
+  // InlinedVector::insert copies byte by byte.
+  bytes_.resize(key.size() + summary.cell.size());
+  std::ranges::copy(summary.cell, std::ranges::copy(key, bytes_.data()).out);
 }
 
 CompactCell::CompactCell(const Page& partial_page)

@@ -155,7 +155,7 @@ class BufferPool {
   void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
   // Returns false if the cell should be read into an ordinary frame.
   bool TryStartCompactLoad(PageId page_id, const CellQuery& query, LoopIndex loop);
-  void FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop);
+  void FinishCompactLoad(Frame& compact, bool is_valid);
   // Returns true if one of the pages had a compact frame.
   bool WaitForReads(std::span<const PageId> page_ids, const CallContext& context);
   // Returns the page's frame, after expanding a compact one whose cell will not do for `query`, or for the whole page.

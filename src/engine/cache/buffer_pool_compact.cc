@@ -15,15 +15,19 @@ bool BufferPool::TryStartCompactLoad(PageId page_id, const CellQuery& query, Loo
   LoopState& state = states_[loop];
   state.cell_read_count.Add(1);
   if (state.result_page == nullptr) state.result_page = std::make_unique<Page>();
+  // A callback with more than two pointers would be allocated.
   volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *state.result_page,
-                    [this, frame, loop](bool is_valid) { FinishCompactLoad(*frame, is_valid, loop); });
+                    [this, frame](bool is_valid) { FinishCompactLoad(*frame, is_valid); });
   return true;
 }
 
-void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop) {
+void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid) {
   const PageId page_id = compact.GetPageId();
-  const Page& page = *states_[loop].result_page;
+  frames_.GetTable().PrefetchBucketToWrite(page_id);
+  CompactFrames::PrefetchLoad(&compact);
   PageLoad& load = *compact.load.load();
+  const LoopIndex loop = load.loop;
+  const Page& page = *states_[loop].result_page;
   if (is_valid && IsPartialPage(page)) {
     RecordProbe("engine.compact_cell_read");
     std::unique_lock lock = frames_.GetTable().LockPage(page_id);
@@ -84,6 +88,10 @@ Frame* BufferPool::FindFrameToUpgrade(PageId page_id, const std::optional<CellQu
 }
 
 void BufferPool::ExpandCells(std::span<const PageId> page_ids, const CallContext& context) {
+  // Each cell is three dependent processor cache misses away, and those of different cells overlap.
+  for (const PageId page_id : page_ids) frames_.GetTable().PrefetchBucketToWrite(page_id);
+  for (const PageId page_id : page_ids) frames_.GetTable().PrefetchFrame(page_id);
+  for (const PageId page_id : page_ids) CompactFrames::PrefetchLoad(FindFrame(page_id));
   for (const PageId page_id : page_ids) {
     const Frame* const frame = FindFrame(page_id);
     if (frame != nullptr && CompactFrames::IsCompact(*frame)) ExpandCell(page_id, AllocateFrame(context), context.loop);

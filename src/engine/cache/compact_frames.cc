@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kUnchangedCellLifetime = 2s;
 // One loop keeps at most this fraction of the compact frames for such cells.
 constexpr size_t kUnchangedShareDivisor = 4;
+constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -32,6 +33,11 @@ Frame* CompactFrames::TryAllocateFrame(LoopIndex loop) {
   std::deque<std::pair<PageId, Lsn>>& committed = state.committed_pages;
   const Lsn durable_lsn = committed.empty() ? Lsn() : snapshots_.GetLoadLsn();
   for (; !committed.empty() && committed.front().second <= durable_lsn; committed.pop_front()) {
+    if (committed.size() > 2 * kPrefetchDistance) {
+      table_.PrefetchBucketToWrite(committed[2 * kPrefetchDistance].first);
+      table_.PrefetchFrame(committed[kPrefetchDistance].first);
+      PrefetchLoad(table_.FindFrame(committed[kPrefetchDistance / 2].first));
+    }
     DiscardCell(committed.front().first, loop, /*is_committed=*/true);
   }
   std::vector<Frame*>& frames = state.free_frames;

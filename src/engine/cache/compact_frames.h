@@ -23,6 +23,14 @@ class CompactFrames {
                 SnapshotManager& snapshots);
 
   static bool IsCompact(const Frame& frame) { return frame.page == nullptr; }
+  // Brings the load of `frame` into the processor's cache. Either may be null, and the load may end at any time.
+  static void PrefetchLoad(const Frame* frame) {
+    const PageLoad* const load = frame == nullptr ? nullptr : frame->load.load(std::memory_order_relaxed);
+    if (load == nullptr) return;
+    for (size_t offset = 0; offset < sizeof(PageLoad); offset += kCacheLineBytes) {
+      PrefetchLine(reinterpret_cast<const char*>(load) + offset);
+    }
+  }
 
   // Null if all are in use.
   Frame* TryAllocateFrame(LoopIndex loop);

@@ -28,7 +28,9 @@ bool BuildPage(const ReadResult& result, const std::optional<CellQuery>& query, 
 
 StoredQuery::StoredQuery(const std::optional<CellQuery>& query) : is_cell_read_(query.has_value()) {
   if (!query) return;
-  key_.assign(query->key.begin(), query->key.end());
+  // InlinedVector::assign copies byte by byte.
+  key_.resize(query->key.size());
+  std::ranges::copy(query->key, key_.data());
   may_insert_ = query->may_insert;
 }
 
