@@ -87,6 +87,7 @@ void KeyPrefetcher::CompleteDescents(const CallContext& context) {
   // A descent that waits for an inner node needs its cell afterwards.
   count.cell_count = std::ranges::count(descents_, State::kMissing, &Descent::state);
   pool_.ReserveLoads(count, context, reservation);
+  ReopenEvictedDescents();
   for (size_t round = 0; round < kMaxLoadRoundCount; ++round) {
     PrefetchMissingPages(context.loop);
     PageList page_ids;
@@ -110,6 +111,13 @@ LoadCount KeyPrefetcher::CountMissingPages() const {
     ++(descent.needs_only_cell ? count.cell_count : count.page_count);
   }
   return count;
+}
+
+void KeyPrefetcher::ReopenEvictedDescents() {
+  for (KeyDescent& descent : descents_) {
+    if (descent.state != State::kFinished || descent.hint.frame == nullptr || descent.hint.IsValid()) continue;
+    descent.state = State::kMissing;
+  }
 }
 
 void KeyPrefetcher::ResumeDescents(const CallContext& context) {

@@ -60,6 +60,8 @@ class KeyPrefetcher {
   void ListMissingPages(PageList& page_ids) const;
   // Those of them whose loads have not started.
   [[nodiscard]] LoadCount CountMissingPages() const;
+  // Follows the wait for admission. A descent whose leaf has been evicted meanwhile stops at it again.
+  void ReopenEvictedDescents();
   void PrefetchMissingPages(LoopIndex loop);
   // Follows the wait for those pages. Suspends if a load has not started or has failed.
   void ResumeDescents(const CallContext& context);

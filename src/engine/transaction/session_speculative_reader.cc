@@ -74,13 +74,14 @@ void SessionSpeculativeReader::LoadPages(absl::FunctionRef<void()> make_requests
       if (!is_awaited || is_uncached(miss.page_id)) ++(miss.query ? load_count.cell_count : load_count.page_count);
     }
     const size_t requested_count = page_ids.size();
-    if (has_descents) prefetcher.ListMissingPages(page_ids);
     if (load_count.page_count + load_count.cell_count > 0 && !reservation) {
       // As for a commit, others may be waiting for the transaction's locks.
       const bool is_writing = !session_.write_set.GetRows().empty();
       pool_.ReserveLoads(load_count, session_.context, reservation,
                          is_writing ? LoadThrottle::Priority::kCommit : LoadThrottle::Priority::kNormal);
+      if (has_descents) prefetcher.ReopenEvictedDescents();
     }
+    if (has_descents) prefetcher.ListMissingPages(page_ids);
     StartLoads();
     if (has_descents) prefetcher.PrefetchMissingPages(GetLoop());
     if (page_ids.empty() && old_version_page_ids_.empty()) return;
