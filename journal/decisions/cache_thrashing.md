@@ -37,10 +37,24 @@ Single runs of a few seconds on a machine with a load average of 45 to 130, so o
 - **Compacting such cells whatever their usage.** No gain, and a large commit would compact its own cells while it expands the others.
 - **Judging the first changes where the nodes were the limit.** They removed most rereads there. On an idle 32-core machine with 150 nodes and 32 MiB, where the writer is the limit, the same build
   gave 206,000 to 219,000 row changes/s against 208,000 to 271,000 for 6249e1ec, with 1.5 waits and 9,200 bytes against 5,300. Two of its three runs were profiled. That led to the second table,
-  and **the comparison has not been repeated since**.
+  and **the comparison has not been repeated there**.
+
+## Result
+
+The six nodes of the second table, on four cores of a busy machine; three alternating runs of 4 s, not verified. Both columns include a day's other changes to the writer.
+
+| | 6249e1ec | Now, but for the last change to hedges |
+|---|---|---|
+| Row changes/s | 14,700 to 16,500 | 33,800 to 38,200 |
+| Reads for each transaction | 19 to 44 | 16.1 to 16.3 |
+
+With 600 nodes on separate machines, 50,000,000 accounts and 64 MiB, one run each of f5df6d28 gave 221,000 row changes/s with a p99 of 175 ms on 2,048 connections, and 188,000 with 428 ms on 4,096. The floor did 478,000.
+On 2,048 a transaction waited 65 ms in 1.03 rounds, of which a batch's departure was 5 and a typical message 20. On 4,096 it first waited 110 ms for admission, during which a quarter of the transactions lost a cached leaf or otherwise needed
+a second round. Such leaves now join the first round; that and overlapping the cells' processor cache misses were not measured there.
 
 ## What stands in the way
 
-In that run a transaction took 310 to 400 µs of the writer, of which the session loops had 210 to 250 and the read loops 50 to 75. So eight cores allow about 250,000 row changes/s before a tunnel takes its share,
+On separate machines the writer was 84% busy: the sessions took 3 of its cores, the read loops 1, and the tunnel 1.8.
+On the idle machine a transaction took 310 to 400 µs of the writer, of which the session loops had 210 to 250 and the read loops 50 to 75. So eight cores allow about 250,000 row changes/s before a tunnel takes its share,
 and 500,000 needs half the cost. No function had over 6%. The largest group is the cell's path: it is built as a page on arrival, compacted, expanded, and often compacted again, which is
 mostly processor cache misses. Not tried: passing the reply's summary straight to the compact frame, and one request for each relay, which would take the per-node calls off the writer.

@@ -70,3 +70,16 @@ Beyond that, a snapshot is [pinned](pinned_snapshots.md).
   after which no prefix of the log could be recovered. It is now flushed only while a writer is connected.
 - With files of 2 MiB and a disk reserve of that order, no step of materialization fitted, and a full node stayed full. Files must be no larger than the
   smallest WAL files, which the tests' small options had not followed.
+
+## A restart
+
+`node_benchmark --rows-per-page 2 --update-bytes 32 --restart`, with 40 copies whose page files have as many images as real ones. One run each. A node listens after the recovery and at most 1 s of loading deltas.
+
+| Machine | Pages | WAL | Recovery | Deltas in memory | Loading them |
+|---|---|---|---|---|---|
+| Busy | 1,000,000 | 106 MB | 0.38 s | 63 MB | 0.11 s |
+| Busy | 4,000,000 | 134 MB | 0.56 s | 497 MB | 0.62 s |
+| Idle | 3,000,000 | 129 MB | 0.55 s | 340 MB | 0.44 s |
+
+Extrapolated from the first two rows, with all of the difference put down to the pages, 52,000,000 pages take 3.4 s, so a node with 400 GB listens and votes after about 4.4 s, besides its calls to etcd. That is a long extrapolation,
+and a WAL of 1 GiB would add up to 3 s. Deltas load at 0.85 GB/s on the main loop, so with 16 GiB the last copy serves reads only after about 20 s more. The target of 5 s is therefore **met for votes at best, and missed for reads**.

@@ -12,12 +12,9 @@ The writer's metrics of that run were lost. These causes come from the code, and
 |---|---|
 | A slow node was one that took twice the *mean*, which the slow nodes raised. One that is often paused gets few requests meanwhile, so its average stayed low | Each node's delay is averaged over time, and compared with the median node's |
 | A slow node still got one real request at a time, to measure it, and each delayed ten transactions | It gets a duplicate of one read instead. So do idle nodes, which shows when another site is quicker |
-| A hedge waited for the 98th percentile, which the slow nodes had set | The 90th, and at least twice the median, over the last 1,024 requests |
-| Beyond the budget a hedge waited 16 times as long, even if only one relay had stalled | It leaves once a later request has been answered in time, which rules out a general slowdown. TCP's RACK detects losses so |
+| A hedge waited for the 98th percentile, which the slow nodes had set | Through a relay the 90th, and at least twice the median, over the last 1,024 requests |
+| Beyond the budget, a request was given 16 times as long when it was sent | It becomes overdue as usual, so its node is avoided, and the oldest gets the next budget. Up to 4,096 reads of budget can be saved |
 | After 0.5 s without an admission, `LoadThrottle` admitted every waiter. They kept it over its limit, so the timeout stayed expired, and the cache thrashed for as long as the load lasted | The stalled reservations stop counting, and the queue moves on in order |
-
-The last two rules first had no limit. With latencies above the longest hedge delay, some requests are still answered in time, and an overloaded machine sent each read 1.6 times.
-Hedges beyond the budget now run up a debt of at most 8,192 reads, which a tenth of the other reads repays: 1.1 to 1.2 times.
 
 ## Measurements
 
@@ -27,12 +24,19 @@ for up to 100 ms. Each cell has the transactions in 1.5 s, and the p99 of their 
 | Policy | Quiet | 30% of the hosts overcommitted | The own site overcommitted | Every host paused 9% of the time | Every host overcommitted; requests for each read |
 |---|---|---|---|---|---|
 | Before | 9,200; 8.4 | 3,600 to 4,900; 80 to 121 | 1,400 to 1,600; 173 to 203 | 7,600 to 8,300; 49 to 103 | 1,000 to 1,200; 1.05 |
-| Now | 9,200; 8.5 | 8,100 to 8,300; 24 to 25 | 8,300; 21 | 8,200 to 8,500; 21 to 24 | 1,300 to 1,400; 1.14 |
-| Without avoiding slow nodes | 9,200; 8.5 | 6,200; 63 | 1,300; 203 | 8,500; 20 | 1,400; 1.15 |
-| With hedges at the 98th percentile | 9,200; 8.5 | 6,300; 82 | 8,200; 21 | 5,700; 136 | 1,400; 1.08 |
-| With hedges at twice the median | 9,200; 8.5 | 8,300; 27 | 8,400; 21 | 8,600; 20 | 1,900; 1.44 |
+| With hedges beyond the budget (see below) | 9,200; 8.5 | 8,100 to 8,300; 24 to 25 | 8,300; 21 | 8,200 to 8,500; 21 to 24 | 1,300 to 1,400; 1.14 |
+| That, without avoiding slow nodes | 9,200; 8.5 | 6,200; 63 | 1,300; 203 | 8,500; 20 | 1,400; 1.15 |
+| That, with hedges at the 98th percentile | 9,200; 8.5 | 6,300; 82 | 8,200; 21 | 5,700; 136 | 1,400; 1.08 |
+| That, with hedges at twice the median | 9,200; 8.5 | 8,300; 27 | 8,400; 21 | 8,600; 20 | 1,900; 1.44 |
 
+With the budget of 3% as it is now, one seed gave 9,000; 8.5, and 8,300; 20, and 7,700; 22, and 8,000; 27, and 1,200; 1.03.
 The last row is quicker only because the simulated nodes have no limit on their CPU. A budget of 3% or 10%, and a factor of 1.5 for either threshold, changed little.
+
+## What failed
+
+**Hedging beyond the budget once a later request had been answered in time,** as TCP's RACK detects losses. It tells a stalled relay from a general slowdown, and passed the 200 ms of `KnownIssue.StalledRelayDelaysReads`.
+But an overloaded machine still answers some requests in time, and sent each read 1.6 times. A limited debt left 1.1 to 1.55, which breaks P6, and seven integration tests failed. Allowing it only after 0.1 s
+did not pass the 200 ms. Hedges and probes now share one budget, and clusters without relays keep the 98th percentile.
 
 ## Keys in flight that share a leaf
 

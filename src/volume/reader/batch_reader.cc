@@ -165,7 +165,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
     if (request == nullptr || request->is_finished) return true;
     const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
     if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay() &&
-        !selector_.MayHedge(*request->node, request->start_time, now)) {
+        !selector_.MayHedge(*request->node)) {
       return false;
     }
     RecordProbe("volume.hedged_read");
@@ -304,7 +304,9 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool 
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
   selector_.StartRequest(*request->node, request->IsProbe() ? 0 : request->reads.size(), request->start_time);
-  const Duration hedge_delay = selector_.GetHedgeDelay(std::max(request->earlier_attempt_count, 0));
+  const Duration hedge_delay =
+      is_relayed ? selector_.GetRelayedHedgeDelay() : selector_.GetHedgeDelay(request->earlier_attempt_count);
+  if (request->IsProbe()) selector_.RecordHedge(request->reads.size());
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
   sent_requests_.emplace(request->start_time + (is_last_attempt ? kLastAttemptTimeout : hedge_delay), request);

@@ -9,20 +9,23 @@ namespace {
 
 constexpr Duration kMinHedgeDelay = 500us;
 constexpr Duration kMaxHedgeDelay = 200ms;
-// A request is overdue once it is slower than both this share of the recent ones and this multiple of their median. A
-// transaction waits for the slowest of a dozen reads or more.
-constexpr double kHedgeQuantile = 0.9;
+// A request is overdue once it is slower than this share of the recent ones, and than this multiple of their median.
+constexpr double kHedgeQuantile = 0.98;
 constexpr int kMinHedgeDelayFactor = 2;
+// The same through a relay, where each of a transaction's reads can meet two slow machines. The budget then goes to the
+// oldest overdue requests.
+constexpr double kRelayedHedgeQuantile = 0.9;
 constexpr size_t kLatencyWindowSize = 1024;
 constexpr size_t kLatenciesPerUpdate = 16;
-constexpr double kHedgeBudgetPerRead = 0.05;
-// In either direction.
-constexpr double kMaxHedgeBudget = 512;
-// The debt covers the reads behind a stalled relay. Its limit keeps an overloaded cluster, in which some requests are
-// still answered in time, from getting most reads twice.
-constexpr double kMaxHedgeDebt = 8192;
-constexpr double kRepaymentPerRead = 0.1;
-constexpr double kRepaymentPerSecond = 500;
+// With fewer latencies, kHedgeQuantile of them is no estimate, and only lengthens the initial delay.
+constexpr size_t kMinLatencyCount = 256;
+// For hedges and probes together.
+constexpr double kHedgeBudgetPerRead = 0.03;
+// What is saved covers the reads behind a stalled relay.
+constexpr double kMaxHedgeBudget = 4096;
+constexpr double kMinHedgeBudget = -512;
+// Probes go on down to this budget, so that hedges do not displace them.
+constexpr double kMinProbeBudget = -32;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
 // A node is slow if its expected delay exceeds this multiple of the median node's by the margin.
@@ -106,7 +109,7 @@ void CopySelector::ClassifyNodes(size_t node_count, TimePoint now, std::vector<N
     const bool is_slow = load.expected_delay > max_delay;
     const bool is_failing = now < load.avoid_until;
     states.push_back({.is_avoided = is_slow || is_failing || load.overdue_count > 0,
-                      .needs_probe = load.outstanding_count == 0 && !is_failing &&
+                      .needs_probe = hedge_budget_ > kMinProbeBudget && load.outstanding_count == 0 && !is_failing &&
                                      now >= load.progress_time + (is_slow ? kAvoidedNodeProbePeriod : kProbePeriod)});
   }
 }
@@ -124,7 +127,6 @@ size_t CopySelector::ChooseMember(PageIndex page, MemberSet members) {
 void CopySelector::StartRequest(const Node& node, size_t read_count, TimePoint now) {
   if (NodeLoad& load = GetLoad(node); load.outstanding_count++ == 0) load.progress_time = now;
   ++outstanding_count_;
-  hedge_debt_ = std::max(hedge_debt_ - kRepaymentPerRead * static_cast<double>(read_count), 0.);
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
 }
 
@@ -134,17 +136,12 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
   return hedge_delay_ * (1 << 2 * std::min(earlier_request_count, 2));
 }
 
-bool CopySelector::MayHedge(const Node& node, TimePoint start_time, TimePoint now) {
-  if (HasHedgeBudget() || GetLoad(node).consecutive_failure_count > 0) return true;
-  const double elapsed_seconds = (now - std::exchange(repayment_time_, now)) / 1.0s;
-  hedge_debt_ = std::max(hedge_debt_ - kRepaymentPerSecond * elapsed_seconds, 0.);
-  return timely_start_time_ > start_time && hedge_debt_ < kMaxHedgeDebt;
+bool CopySelector::MayHedge(const Node& node) {
+  return HasHedgeBudget() || GetLoad(node).consecutive_failure_count > 0;
 }
 
 void CopySelector::RecordHedge(size_t read_count) {
-  const auto count = static_cast<double>(read_count);
-  if (!HasHedgeBudget()) hedge_debt_ = std::min(hedge_debt_ + count, kMaxHedgeDebt + count);
-  hedge_budget_ = std::max(hedge_budget_ - count, -kMaxHedgeBudget);
+  hedge_budget_ = std::max(hedge_budget_ - static_cast<double>(read_count), kMinHedgeBudget);
 }
 
 void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,
@@ -166,7 +163,6 @@ void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::
   load.smoothed_latency += (std::min(latency, 2 * load.smoothed_latency) - load.smoothed_latency) / 8;
   load.AddDelaySample(latency, now);
   if (is_probe) return;
-  if (latency <= hedge_delay_) timely_start_time_ = std::max(timely_start_time_, now - latency);
   RecordLatency(latency);
 }
 
@@ -177,9 +173,13 @@ void CopySelector::RecordLatency(Duration latency) {
   if (latency_count_ % std::max(kLatenciesPerUpdate, std::bit_floor(latencies_.size()) / 8) != 0) return;
   sorted_values_ = latencies_;
   median_latency_ = FindQuantile(sorted_values_, 0.5);
+  const auto find_delay = [this](double quantile) {
+    return std::clamp(std::max(kMinHedgeDelayFactor * median_latency_, FindQuantile(sorted_values_, quantile)),
+                      kMinHedgeDelay, kMaxHedgeDelay);
+  };
+  relayed_hedge_delay_ = find_delay(kRelayedHedgeQuantile);
   hedge_delay_ =
-      std::clamp(std::max(kMinHedgeDelayFactor * median_latency_, FindQuantile(sorted_values_, kHedgeQuantile)),
-                 kMinHedgeDelay, kMaxHedgeDelay);
+      std::max(find_delay(kHedgeQuantile), latency_count_ < kMinLatencyCount ? kInitialHedgeDelay : kMinHedgeDelay);
 }
 
 }  // namespace hexad::volume

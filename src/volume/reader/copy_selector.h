@@ -40,12 +40,12 @@ class CopySelector {
   // When a request becomes overdue. Each further hedge of a read waits longer, so that a general slowdown does not
   // multiply the requests.
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
+  [[nodiscard]] Duration GetRelayedHedgeDelay() const { return relayed_hedge_delay_; }
   // How long a request waits for its hedge while MayHedge is false.
   [[nodiscard]] Duration GetMaxHedgeDelay() const { return GetHedgeDelay(2); }
   [[nodiscard]] bool HasHedgeBudget() const { return hedge_budget_ >= 0; }
-  // True within the budget, and if the delay of the overdue request from `start_time` is no sign of a
-  // general slowdown: its node has failed before, or a later request was answered in time.
-  [[nodiscard]] bool MayHedge(const Node& node, TimePoint start_time, TimePoint now);
+  // True within the budget, and if the last request to `node` has failed, as a delay is then no general slowdown.
+  [[nodiscard]] bool MayHedge(const Node& node);
   void RecordHedge(size_t read_count);
 
   // Zero until a few requests have been answered.
@@ -53,6 +53,8 @@ class CopySelector {
   [[nodiscard]] size_t GetOutstandingCount() const { return outstanding_count_; }
 
  private:
+  static constexpr Duration kInitialHedgeDelay = 5ms;
+
   struct NodeLoad {
     void AddDelaySample(Duration delay, TimePoint now);
 
@@ -84,14 +86,10 @@ class CopySelector {
   // For finding quantiles.
   std::vector<Duration> sorted_values_;
   Duration median_latency_{};
-  Duration hedge_delay_ = 5ms;
-  // Of the latest request that was answered within `hedge_delay_`.
-  TimePoint timely_start_time_ = TimePoint::min();
-  // In reads, however they are batched: each read adds a fraction, and each hedged read takes one.
-  double hedge_budget_ = 64;
-  // The hedged reads beyond that budget. It is repaid by other reads, and with time since `repayment_time_`.
-  double hedge_debt_ = 0;
-  TimePoint repayment_time_;
+  Duration hedge_delay_ = kInitialHedgeDelay;
+  Duration relayed_hedge_delay_ = kInitialHedgeDelay;
+  // In reads, however they are batched: each read adds a fraction, and each hedged read and each probe takes one.
+  double hedge_budget_ = 16;
 };
 
 }  // namespace hexad::volume
