@@ -16,14 +16,22 @@ work with warm memory, which 12 pooled connections approximate.
 | Before (6249e1ec) | 7.1; 7.3; 9.0 | 4.2; 3.4 |
 | After, with the engine's [batch descents](batch_descents.md) and buffers (50a8ee23), one run | 3.1 | 2.6 |
 
+Those ran at a load average of 80 to 120. Later, at 35 to 50, four builds took turns three times with 4,096 connections. The first two changes then showed no gain beyond the noise:
+
+| 6249e1ec | With huge pages | And shared plans | All changes, with the engine's |
+|---|---|---|---|
+| 4.1; 5.0; 4.2 | 4.8; 4.5; 4.5 | 4.4; 3.5; 4.7 | 2.6; 2.4; 2.7 |
+
 On separate machines the six session loops took 5.3 µs at 794,000 row changes/s with huge pages and shared plans, and 4.3 and 4.2 µs at 846,000 and 888,000/s with all changes. Each is one run, on other
 hosts than the 6 to 8.5, and includes the engine's gains.
 
 ## Each change
 
+At the higher load.
+
 | Change | µs for each row change, without and with it |
 |---|---|
-| Huge pages for the heap | 7.3 and 9.0 to 5.4 and 5.4, alternated, with mimalloc's option; 5.7 and 5.2 with the arena. In a later pair on a quieter machine, 4.1 to 4.8: no gain |
+| Huge pages for the heap | 7.3 and 9.0 to 5.4 and 5.4, alternated, with mimalloc's option; 5.7 and 5.2 with the arena. |
 | Shared plans | 7.1 and 6.9 to 4.9 and 4.5, alternated |
 | Prefetching a session's objects, and the sessions of a link's batch; shared parameter buffers; a count of statement references that is not atomic | Not timed apart. In the profile, what 4,096 connections cost more than 12 fell from 1.1 to 0.5, together with the engine's buffers |
 | Looking ahead in a pipeline without `std::optional<Message>` | Not timed. The three functions had 4.9% of the profile, mostly in store-forwarding stalls |
