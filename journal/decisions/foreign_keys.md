@@ -28,6 +28,6 @@ Each check also took three locks and a descent. Two changes remove both costs:
   with the undo. So a pipeline can defer the other entries too, and the plans' special case is gone.
 
 The checks are now 4% of the session threads' profile. On four cores of a busy machine, one run each, the ledger did 249,000 row changes/s with the key and 246,000
-without. The two changes were not measured separately.
+without. [An idle machine](../../docs/performance.md#a-round-trip-for-each-statement) gave 103%. The two changes were not measured separately.
 
 Checks run [in PostgreSQL's order](../bugs/foreign_key_error_names_other_constraint.md).
