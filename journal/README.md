@@ -386,6 +386,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A transaction that spanned a promotion read stale rows after the deposition](bugs/promoted_session_reads_after_deposition.md)
 - [Under REPEATABLE READ, a deposed writer ended a pool's reset query with 08007](bugs/repeatable_read_reset_gets_unknown_outcome.md)
 - [Servers deposed each other while commits waited for a site to catch up](bugs/second_outage_deposes_servers_in_turn.md)
+- [Stalled distribution caused a switchover, and its large log tail deposed every successor](bugs/large_log_tail_deposes_successors.md)
 - [A pause of 4 s expires a replica's snapshots](bugs/short_pause_expires_replica_snapshot.md)
 - [A large commit on slow links refused all writes](bugs/slow_link_blocks_large_commit.md)
 - [On a slow link, one large commit stopped a replica](bugs/slow_link_freezes_replica.md)

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <set>
 
 #include "metadata/history.h"
+#include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 #include "runtime/backoff.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
@@ -27,6 +30,29 @@ constexpr size_t kLargeMessageBytes = 10'000;
 constexpr uint64_t kMaxSuccessorLagRecordCount = uint64_t{1} << 17;
 // Each rank waits this many polls of etcd, since the servers see the lease lapse up to two polls apart.
 constexpr int kPollsPerRank = 3;
+// Bounds the outage after a claimant has really failed.
+constexpr uint32_t kMaxTimeoutDoublingCount = 4;
+
+// How many epochs were used up, before the current claim, by successors that neither committed nor distributed the
+// log that they inherited. It is 0 once the writer has committed, or has lasted long.
+uint32_t CountFailedEpochs(const ObservedView& view) {
+  const pb::VolumeEpoch& volume_epoch = view.volume->volume_epoch();
+  const Lsn opened_lsn = GetOpenedLsn(volume_epoch);
+  Epoch productive_epoch = opened_lsn.GetEpoch();
+  if (UsesLogSegment(volume_epoch) &&
+      std::max(view.lease.commit_lsn(), view.volume->commit_lsn()) <= opened_lsn.GetValue()) {
+    for (const pb::Cut& cut : volume_epoch.cuts() | std::views::reverse) {
+      const Lsn last_lsn = Lsn::FromValue(cut.last_lsn());
+      if (last_lsn.GetCounter() == 0) continue;
+      if (last_lsn > GetLogStartLsn(volume_epoch)) productive_epoch = last_lsn.GetEpoch();
+      break;
+    }
+  }
+  // The current writer has used one epoch to claim the volume, and another if it has opened it.
+  const Epoch last_expected_epoch = productive_epoch + (opened_lsn.GetEpoch() == volume_epoch.epoch() ? 2 : 1);
+  if (volume_epoch.epoch() <= last_expected_epoch) return 0;
+  return std::min<uint32_t>(volume_epoch.epoch() - last_expected_epoch, view.lease.short_term_count());
+}
 
 bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, const RedoFollower& follower) {
   if (!view.old_etcd_reporters.empty()) return false;
@@ -45,6 +71,10 @@ bool MayClaimVolume(const VolumeOptions& options, const ObservedView& view, cons
   if (!has_lease_reads && follower.GetExitedWriterEpoch() == view.volume->volume_epoch().epoch()) return true;
   const TimePoint last_commit_time = follower.GetLastCommitTime();
   const bool has_priority = options.is_preferred_writer || last_commit_time != TimePoint();
+  // A large inherited log can delay every successor's renewals for longer than `writer_timeout`. See
+  // journal/bugs/large_log_tail_deposes_successors.md.
+  const uint32_t doubling_count = std::min(CountFailedEpochs(view), kMaxTimeoutDoublingCount);
+  if (doubling_count > 0 && lease_age < options.writer_timeout * (1 << doubling_count)) return false;
   // A renewal that was first seen when etcd returned may be as old as etcd's outage, as when its leader has failed with
   // the writer's site. The writer's own silence then takes the place of the lease's age.
   if (!has_lease_reads && view.lease_seen_time == view.connected_time &&

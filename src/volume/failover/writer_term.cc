@@ -135,7 +135,7 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
       RecordProbe("volume.write_refusal_changed");
       spdlog::warn("{}", is_blocked ? availability.DescribeRefusal() : "writes are accepted again");
     }
-    lease_.SetWriteBlocked(is_blocked);
+    lease_.SetWriteBlocked(availability.ShouldYield());
     lease_.SetSiteSilence(availability.site_silence);
     lease_.SetLikelySuccessor(publisher_->SelectLikelySuccessor());
     // Tells the replicas that this writer is alive, although its lease is not being renewed.

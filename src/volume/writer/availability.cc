@@ -82,6 +82,10 @@ std::string Availability::DescribeRefusal() const {
     return "writes are refused: storage nodes answer, but no pending commit has completed for over four times "
            "silence_timeout";
   }
+  if (is_distribution_stalled && blocked_segments.empty()) {
+    return "writes are refused: the undistributed redo is at its limit, and none has reached a write quorum of its "
+           "data segments for over four times silence_timeout";
+  }
   if (blocked_segments.empty()) return space_level == pb::SPACE_EXHAUSTED ? DescribeSpaceShortage() : "";
   if (blocked_segments.front() == kLogSegment) {
     return fmt::format(

@@ -24,6 +24,8 @@ struct Availability {
   bool is_site_down = false;
   // Redo is pending and none has become complete for long, whatever the nodes answer.
   bool is_stalled = false;
+  // Only with the log segment: writes have waited for long at a limit of the undistributed redo, and VDL has not risen.
+  bool is_distribution_stalled = false;
 
   // The worst over all segments. SPACE_LOW refuses the commits that add data, and SPACE_EXHAUSTED all.
   pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
@@ -32,7 +34,9 @@ struct Availability {
   // The redo that snapshots hold causes a refusal for lack of disk space, or soon will.
   bool needs_held_space = false;
 
-  [[nodiscard]] bool IsBlocked() const { return is_stalled || !blocked_segments.empty(); }
+  // Another server might commit. That excludes `is_distribution_stalled`: a successor would inherit the backlog.
+  [[nodiscard]] bool ShouldYield() const { return is_stalled || !blocked_segments.empty(); }
+  [[nodiscard]] bool IsBlocked() const { return ShouldYield() || is_distribution_stalled; }
   // Why all writes are refused, or an empty string.
   [[nodiscard]] std::string DescribeRefusal() const;
   // Requires a `space_level` other than SPACE_SUFFICIENT.

@@ -114,26 +114,30 @@ bool WriteAdmission::HasOldBacklog(TimePoint now) const {
   return std::ranges::any_of(backlogs_, [now](const Backlog& backlog) { return backlog.IsTooOld(now); });
 }
 
-bool WriteAdmission::DetectStall(TimePoint now) {
-  const auto is_stalled = [&](const Backlog& backlog, TimePoint wait_start_time) {
-    return std::max(wait_start_time, backlog.progress_time) < now - kStallTimeoutCount * options_.silence_timeout;
-  };
-  const Backlog& unreadable = backlogs_[kReadable];
-  if (!unreadable.batches.empty() && is_stalled(unreadable, unreadable.batches.front().append_time)) return true;
+bool WriteAdmission::HasStalled(Stage stage, TimePoint wait_start_time, TimePoint now) const {
+  return std::max(wait_start_time, backlogs_[stage].progress_time) <
+         now - kStallTimeoutCount * options_.silence_timeout;
+}
+
+bool WriteAdmission::DetectDistributionStall(TimePoint now) {
   if (backlogs_.size() <= kDistributed || IsBugInjected("ignore_stuck_distribution")) return false;
   // Every admitted commit completes on the log segment, so only the backpressure shows that VDL is stuck.
   const Backlog& undistributed = backlogs_[kDistributed];
   const bool is_at_limit =
       undistributed.IsTooOld(now) || std::cmp_greater(buffer_.GetAppendedBytes(), undistributed.max_appended_bytes);
   distribution_limit_time_ = is_at_limit ? std::min(distribution_limit_time_, now) : kNoDeadline;
-  return is_stalled(undistributed, distribution_limit_time_);
+  return HasStalled(kDistributed, distribution_limit_time_, now);
 }
 
 void WriteAdmission::UpdateAvailability(Availability& availability) {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
   // Full disks explain a stall, and another writer would not end it.
-  availability.is_stalled = DetectStall(now) && availability.space_level != pb::SPACE_EXHAUSTED;
+  const bool is_exhausted = availability.space_level == pb::SPACE_EXHAUSTED;
+  const std::deque<PendingBatch>& unreadable = backlogs_[kReadable].batches;
+  availability.is_stalled =
+      !unreadable.empty() && HasStalled(kReadable, unreadable.front().append_time, now) && !is_exhausted;
+  availability.is_distribution_stalled = DetectDistributionStall(now) && !is_exhausted;
   const bool has_space = availability.space_level == pb::SPACE_SUFFICIENT;
   if (availability.space_level != availability_.space_level) {
     spdlog::warn("{}", has_space ? "disk space no longer restricts writes" : availability.DescribeSpaceShortage());

@@ -42,7 +42,7 @@ class WriteAdmission {
   // The batches up to `lsn` have passed `stage`.
   void CompleteBatches(Stage stage, Lsn lsn);
 
-  // Sets `availability.is_stalled`, and adopts the result. Call it several times a second.
+  // Sets the stall flags of `availability`, and adopts the result. Call it several times a second.
   void UpdateAvailability(Availability& availability);
   [[nodiscard]] bool NeedsHeldSpace() const;
   void FillStatus(pb::ServerStatus& status) const;
@@ -71,7 +71,8 @@ class WriteAdmission {
   // These need `mutex_`.
   [[nodiscard]] absl::Status GetRefusal() const;
   [[nodiscard]] bool HasOldBacklog(TimePoint now) const;
-  bool DetectStall(TimePoint now);
+  [[nodiscard]] bool HasStalled(Stage stage, TimePoint wait_start_time, TimePoint now) const;
+  bool DetectDistributionStall(TimePoint now);
   void UpdateByteLimit();
 
   const VolumeOptions& options_;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/cuts.h"
 #include "protocol/log_segment.h"
 #include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
@@ -130,6 +131,48 @@ class LogPathTest : public testing::TestWithParam<uint64_t> {
   void WaitForReplica(PageEngine& replica) {
     const Lsn commit_lsn = writer_->GetOldestSnapshot();
     EXPECT_TRUE(WaitUntil([&] { return replica.GetOldestSnapshot() >= commit_lsn; }, 20ms, 1ms));
+  }
+
+  // Pauses every successor for over twice `writer_timeout`, as the work on a large inherited log does.
+  void ExpectSlowSuccessorToKeepItsRole(bool pauses_after_opening) {
+    constexpr Duration kPauseDuration = 4s;
+    constexpr int kMaxClaimCount = 3;
+    configuration_.volume.writer_timeout = volume::VolumeOptions().writer_timeout;
+    configuration_.volume.max_undistributed_age = 60s;
+    configuration_.volume.extended_silence_timeout = 60s;
+    RunTest([&] {
+      for (const char* name : {"replica-0", "replica-1", "replica-2"}) AttachReplica(name, "b");
+      Scenario::CutPower(scenario_->ListNodesInSite("c"));
+      scenario_->GetMachine("a0").Pause();
+      ASSERT_EQ(IncrementCounter(1s), absl::OkStatus());
+      pb::VolumeRecord record = *scenario_->ReadVolume().volume;
+      writer_->GetMachine().CutPower();
+      const auto read_next_claim = [&] {
+        const pb::VolumeRecord latest = *scenario_->ReadVolume().volume;
+        const bool is_open = GetOpenedLsn(latest.volume_epoch()).GetEpoch() == latest.volume_epoch().epoch();
+        if (latest.writer_token() == record.writer_token() || (pauses_after_opening && !is_open)) return false;
+        record = latest;
+        return true;
+      };
+      for (int claim_count = 1; WaitUntil(read_next_claim, 2 * kPauseDuration, 1ms); ++claim_count) {
+        ASSERT_LE(claim_count, kMaxClaimCount);
+        writer_ =
+            &*std::ranges::find(engines_, record.writer(), [](PageEngine& engine) { return engine.GetMachine().name; });
+        writer_->GetMachine().Pause();
+        Spawn([&machine = writer_->GetMachine(), kPauseDuration] {
+          Sleep(kPauseDuration);
+          machine.Resume();
+        });
+      }
+      ASSERT_TRUE(writer_->IsPromoted());
+      EXPECT_EQ(IncrementCounter(1s), absl::OkStatus());
+      ExpectCurrentCounter(*writer_);
+
+      // After a commit, the timeout is `writer_timeout` again.
+      Sleep(1s);
+      writer_->GetMachine().CutPower();
+      EXPECT_TRUE(WaitUntil(read_next_claim, 2 * configuration_.volume.writer_timeout - 100ms));
+    });
   }
 
   // The log nodes send chunks too, as distributors.
@@ -366,13 +409,42 @@ TEST_P(LogPathTest, WriterIsBlockedOnceBackpressureMakesNoProgress) {
     while (IncrementCounter().ok()) Sleep(100ms);
     EXPECT_GT(GetTime() - start_time, configuration_.volume.max_undistributed_age);
     EXPECT_EQ(FetchWriterStatus().write_refusal(), "");
-    EXPECT_TRUE(WaitUntil([&] { return scenario_->ReadVolume().lease.is_write_blocked(); },
+    EXPECT_TRUE(WaitUntil([&] { return !FetchWriterStatus().write_refusal().empty(); },
                           5 * configuration_.volume.silence_timeout));
     EXPECT_EQ(IncrementCounter().code(), absl::StatusCode::kUnavailable);
     scenario_->GetMachine("a0").Resume();
     EXPECT_TRUE(WaitUntil([&] { return IncrementCounter(1s).ok(); }, 5s));
     ExpectCurrentCounter(*writer_);
   });
+}
+
+TEST_P(LogPathTest, StalledDistributionCausesNoSwitchover) {
+  configuration_.volume.max_undistributed_bytes = 1000;
+  RunTest([&] {
+    AttachReplica("replica", "b");
+    const Epoch epoch = scenario_->ReadVolume().volume->volume_epoch().epoch();
+    Scenario::CutPower(scenario_->ListNodesInSite("c"));
+    scenario_->GetMachine("a0").Pause();
+    absl::Status status;
+    ASSERT_TRUE(WaitUntil([&] { return !(status = IncrementCounter()).ok(); }, 5s, 10ms));
+    EXPECT_EQ(status.code(), absl::StatusCode::kDeadlineExceeded);
+    Sleep(4 * configuration_.volume.silence_timeout + 5 * configuration_.volume.lease_wait);
+    ASSERT_EQ(scenario_->ReadVolume().volume->volume_epoch().epoch(), epoch);
+    status = IncrementCounter();
+    EXPECT_EQ(status.code(), absl::StatusCode::kUnavailable);
+    EXPECT_THAT(status.message(), HasSubstr("the undistributed redo is at its limit"));
+    scenario_->GetMachine("a0").Resume();
+    EXPECT_TRUE(WaitUntil([&] { return IncrementCounter(1s).ok(); }, 5s));
+    ExpectCurrentCounter(*writer_);
+  });
+}
+
+TEST_P(LogPathTest, SuccessorsThatPauseInRecoveryStopDeposingEachOther) {
+  ExpectSlowSuccessorToKeepItsRole(/*pauses_after_opening=*/false);
+}
+
+TEST_P(LogPathTest, SuccessorsThatPauseAfterOpeningStopDeposingEachOther) {
+  ExpectSlowSuccessorToKeepItsRole(/*pauses_after_opening=*/true);
 }
 
 TEST_P(LogPathTest, RefusedConnectionRefusesWritesAtOnceInAnOutage) {

@@ -37,6 +37,32 @@ TEST(KnownIssueTest, DISABLED_WritesWaitForTransferOfWholeSegment) {
   });
 }
 
+// The log of 1 GiB and the 100 MB/s at which successors read it are both divided by kScaleDivisor. See
+// journal/bugs/large_log_tail_deposes_successors.md.
+TEST(KnownIssueTest, DISABLED_FailoverReadsWholeUndistributedLog) {
+  constexpr uint32_t kScaleDivisor = 256;
+  ClusterConfiguration configuration = CreateConfiguration();
+  configuration.node_counts.fill(2);
+  configuration.log_nodes_per_site = 3;
+  ExpectRequirement([&](uint64_t seed, bool is_distribution_stalled) {
+    return RunWithEngines(seed, configuration, {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
+      Scenario::CutPower(scenario.GetControllers());
+      Scenario::CutPower(scenario.ListNodesInSite("c"));
+      if (is_distribution_stalled) scenario.GetMachine("a0").Pause();
+      for (size_t bytes = 0; bytes < configuration.volume.max_undistributed_bytes / kScaleDivisor;
+           bytes += kContentBytes) {
+        EXPECT_EQ(engines[0].Commit(CreateTransaction(scenario, 1), 10s), absl::OkStatus());
+      }
+      Sleep(1s);
+      scenario.GetSimulator().GetNetwork().LimitBandwidth({&engines[1].GetMachine()}, 100'000'000 / kScaleDivisor);
+      engines[0].GetMachine().CutPower();
+      const TimePoint failure_time = GetTime();
+      EXPECT_TRUE(WaitUntil([&] { return engines[1].IsPromoted(); }, 120s));
+      return GetTime() - failure_time <= 5s;
+    });
+  });
+}
+
 // The backup lacks only lease renewals. See journal/bugs/restored_etcd_loses_commit.md.
 TEST(KnownIssueTest, DISABLED_RestoredEtcdDelaysFailover) {
   ExpectRequirement([](uint64_t seed, bool is_restored) {

@@ -1,0 +1,36 @@
+# A large log tail deposed every successor
+
+At 600 nodes and 600,000 row changes/s, with a site cut off and data nodes stalling in turn, VDL stopped for 22 s. The
+undistributed redo reached `max_undistributed_bytes` (1 GiB). Two bugs turned that backpressure into an outage of minutes.
+
+## The writer yielded
+
+After 6 s at the limit it set `is_write_blocked` in its lease. In an outage a replica "could commit" with two data copies,
+so it requested a switchover, and inherited the same backlog.
+
+Now the writer refuses writes as before, with a message that names the cause, and keeps its role. It still yields if a
+segment lacks its reachable copies, or if pending redo does not reach two copies. The cost: a writer that alone cannot
+raise VDL, although every node answers it, is no longer replaced automatically. No such fault is known.
+
+Test: `StalledDistributionCausesNoSwitchover`. `WriterIsBlockedOnceBackpressureMakesNoProgress` required the lease's
+flag in this very situation, and now requires the refusal within the same time.
+
+## Successors deposed each other
+
+The first guess was that rivals claim during the 7 to 22 s of reading the tail. They do not: the lease is renewed
+meanwhile. Each claim came 1.5 to 1.8 s *after* the read, or 3 to 4 s after the promotion. The recovery shares its loop
+with the lease's renewal, and the logs show that loop silent for up to 6 s. What it executes or waits for was not profiled.
+
+Now `writer_timeout` doubles, up to 16 times its value, with each epoch used by successors that neither committed nor
+distributed their inherited log (`CountFailedEpochs`). A first failover is unchanged, and a commit resets the count.
+
+- Counting only claims that did not open the volume, as `RecoveryMonitor` does, misses the silence after the promotion.
+- Counting every short term would slow down each of several ordinary failovers within ten minutes.
+
+Tests: `SuccessorsThatPause*StopDeposingEachOther`, which model the silence as a pause of 4 s. Not repeated at 600 nodes.
+
+## Open
+
+The read and the silence remain, so such a failover can still take three or four recoveries
+(KnownIssue.FailoverReadsWholeUndistributedLog covers the read). Next: profile a promotion with a tail of 1 GiB, move
+that work off the lease's loop, and let a current replica keep the undistributed batches instead of reading them again.
