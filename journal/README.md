@@ -189,6 +189,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### Memory accounting
 
+- [One frame of chunks could exceed a storage node's `redo_memory`](bugs/large_frame_exceeds_redo_memory.md)
 - [A cursor over large values failed with a spurious 53200](bugs/cursor_accumulates_memory_charge.md)
 - [A long dotted setting name took quadratic memory](bugs/dotted_setting_name_exhausts_memory.md)
 - [A portal kept a replaced plan outside the memory limits](bugs/portal_keeps_replaced_plan_uncharged.md)
@@ -294,6 +295,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 ### Status and verification
 
 - [With log nodes, `hexad verify` replaced an expired snapshot with another expired one](bugs/verification_renews_expired_snapshot.md)
+- [`hexad verify` did not end while a copy created files faster than they were checked](bugs/file_check_follows_new_files.md)
 - [A replica without a writer had no lag metric](bugs/detached_replica_has_no_lag_metric.md)
 - [`status --wait` passed between the crashes of a controller](bugs/healthy_while_controller_crashes.md)
 - [`status --wait` passed while a site was far behind](bugs/healthy_while_site_lags.md)

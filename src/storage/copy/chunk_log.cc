@@ -33,7 +33,8 @@ absl::Status ChunkLog::ReplayChunk(const WalEntry& entry) {
 absl::StatusOr<ChunkLog::AppendResult> ChunkLog::AppendChunks(std::string_view chunks) {
   AppendResult result;
   if (chunks.empty()) return result;
-  const bool has_memory = HasIndexMemory();
+  // Updated for each chunk, because the redo of one frame can exceed `redo_memory_bytes`.
+  uint64_t indexed_bytes = copies_.GetIndexedBytes();
   while (!chunks.empty()) {
     HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(chunks));
     if (chunk.end.GetEpoch() > epochs_.GetEpoch()) {
@@ -48,7 +49,9 @@ absl::StatusOr<ChunkLog::AppendResult> ChunkLog::AppendChunks(std::string_view c
     HEXAD_ASSIGN_OR_RETURN(ChunkLocation location, indexer_.DecodeChunk(chunk));
     if (epochs_.HasUnloggedReadPoints()) epochs_.LogReadPoints();
     location.position = wal_.Append(WalEntryType::kChunk, chunk.encoded);
-    LinkChunk(*copy, chunk.previous, location, has_memory);
+    const uint64_t other_copies_bytes = indexed_bytes - copy->indexed_bytes;
+    LinkChunk(*copy, chunk.previous, location, indexed_bytes < copies_.GetOptions().redo_memory_bytes);
+    indexed_bytes = other_copies_bytes + copy->indexed_bytes;
     SampleCommitLatency(chunk.end);
     record_count_ += indexer_.GetDecodedRecordCount();
     if (IsBugInjected("acknowledge_before_sync")) copy->chain.AdvanceScl(wal_.GetAppendPosition());

@@ -11,8 +11,12 @@
 namespace hexad::storage {
 namespace {
 
-// In FileCheckPosition.page_file_number, a copy's delta files follow its page files, at this plus their numbers.
+// In FileCheckPosition.page_file_number, a copy's delta files follow its page files, at this plus their ranks.
 constexpr uint64_t kFirstDeltaFilePosition = uint64_t{1} << 63;
+
+// Files are checked by descending number. In ascending order, a pass would not end while a copy creates files faster
+// than they are checked.
+uint64_t GetFileRank(uint64_t number) { return kFirstDeltaFilePosition / 2 - number; }
 
 absl::Status ClassifyError(const absl::Status& status) {
   return status.ok() || IsResourceShortage(status) ? status : absl::DataLossError(status.message());
@@ -28,12 +32,12 @@ absl::Status CheckAndRepairManifest(ManifestStore& manifests) {
   return status;
 }
 
-// The copy's delta file with the lowest number that is at least `first_number`.
-std::optional<pb::DeltaFileRecord> FindNextDeltaFile(const SegmentCopy& copy, uint64_t first_number) {
+// The copy's delta file with the lowest rank that is at least `first_rank`.
+std::optional<pb::DeltaFileRecord> FindNextDeltaFile(const SegmentCopy& copy, uint64_t first_rank) {
   const pb::DeltaFileRecord* next = nullptr;
   for (const DeltaList::Entry& file : copy.deltas.GetFiles()) {
-    const uint64_t number = file.record.number();
-    if (number >= first_number && (next == nullptr || number < next->number())) next = &file.record;
+    const uint64_t rank = GetFileRank(file.record.number());
+    if (rank >= first_rank && (next == nullptr || rank < GetFileRank(next->number()))) next = &file.record;
   }
   return next == nullptr ? std::nullopt : std::optional(*next);
 }
@@ -83,19 +87,21 @@ FileCheckResult CheckNextFile(CopyStore& store, pb::FileCheckPosition position) 
   for (const auto& [segment, copy] : std::ranges::subrange(copies.lower_bound(position.segment()), copies.end())) {
     if (!copy->HasPages()) continue;
     const std::vector<pb::PageFileRecord> records = copy->pages.ListFiles();
-    const uint64_t first_number = segment == position.segment() ? position.page_file_number() : 0;
-    const auto record = std::ranges::lower_bound(records, first_number, {}, &pb::PageFileRecord::number);
+    const uint64_t first_rank = segment == position.segment() ? position.page_file_number() : 0;
+    const auto record = std::find_if(records.rbegin(), records.rend(), [&](const pb::PageFileRecord& file) {
+      return GetFileRank(file.number()) >= first_rank;
+    });
     const CopyPointer checked_copy = copy;
-    if (record != records.end()) {
+    if (record != records.rend()) {
       position.set_segment(segment);
-      position.set_page_file_number(record->number() + 1);
+      position.set_page_file_number(GetFileRank(record->number()) + 1);
       return {CheckIndex(store, *checked_copy, *record), position};
     }
     const std::optional<pb::DeltaFileRecord> delta_file =
-        FindNextDeltaFile(*copy, first_number - std::min(first_number, kFirstDeltaFilePosition));
+        FindNextDeltaFile(*copy, first_rank - std::min(first_rank, kFirstDeltaFilePosition));
     if (!delta_file) continue;
     position.set_segment(segment);
-    position.set_page_file_number(kFirstDeltaFilePosition + delta_file->number() + 1);
+    position.set_page_file_number(kFirstDeltaFilePosition + GetFileRank(delta_file->number()) + 1);
     return {CheckDeltaFile(store, *checked_copy, *delta_file), position,
             static_cast<int>(delta_file->size_bytes() / store.GetOptions().background_write_bytes) + 1};
   }

@@ -149,6 +149,24 @@ TEST_F(StorageNodeTest, AcceptsAndServesATransactionLargerThanMemory) {
   });
 }
 
+// See journal/bugs/large_frame_exceeds_redo_memory.md.
+TEST_F(StorageNodeTest, IndexesOnlyThePartOfAFrameThatFitsInMemory) {
+  RunTest([&] {
+    std::string chunks;
+    while (chunks.size() < 8 * GetOptions().redo_memory_bytes) chunks += GetModel().CreateChunk(20, kPageCount);
+    SendChunks({0}, chunks);
+    ASSERT_TRUE(WaitUntilLevel(0));
+    constexpr std::string_view kPrefix = "\nhexad_storage_redo_memory_bytes ";
+    std::string metrics;
+    RunOnLoop(GetMachine(0).GetMainLoop(),
+              [&] { metrics = GetMachine(0).GetEnvironment().GetMetrics().RenderMetrics(); });
+    EXPECT_LT(std::stod(metrics.substr(metrics.find(kPrefix)).substr(kPrefix.size())),
+              2 * GetOptions().redo_memory_bytes);
+    CommitChunks({0}, 1);
+    EXPECT_TRUE(HasPages(0));
+  });
+}
+
 TEST_F(StorageNodeTest, BoundsTheBacklogWhenMaterializationIsSlow) {
   RunTest([&] {
     GetMachine(0).GetDisk().GetOptions().access_latency = {5ms, 5ms};

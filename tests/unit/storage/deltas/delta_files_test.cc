@@ -92,6 +92,28 @@ TEST_F(DeltaFilesTest, FlushReleasesTheWalWithoutRaisingThePageBase) {
   });
 }
 
+// See journal/bugs/file_check_follows_new_files.md.
+TEST_F(DeltaFilesTest, FileCheckEndsWhileFilesAreCreatedFasterThanTheyAreChecked) {
+  RunTest([&] {
+    CommitDeltas();
+    const size_t initial_file_count = ListFiles(0, "").size();
+    pb::DigestPagesRequest request;
+    request.mutable_file_check_position();
+    const auto normal_latency = GetDisk().GetOptions().access_latency;
+    for (size_t request_count = 0;; ++request_count) {
+      ASSERT_LT(request_count, initial_file_count + 10);
+      // With this latency, a request checks one file.
+      GetDisk().GetOptions().access_latency = {60ms, 60ms};
+      const pb::DigestPagesReply reply = Call<pb::DigestPagesReply>(0, request).value();
+      GetDisk().GetOptions().access_latency = normal_latency;
+      if (!reply.has_next_file_check_position()) break;
+      *request.mutable_file_check_position() = reply.next_file_check_position();
+      CommitChunks(kVoters, 1);
+      WaitUntilFlushed({0});
+    }
+  });
+}
+
 TEST_F(DeltaFilesTest, DenseRedoGoesStraightToItsPages) {
   GetOptions().max_write_amplification = 16;
   GetModel().SetMaxWriteBytes(4000);
