@@ -53,3 +53,5 @@ stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,8
 - **The writer is no longer the limit on quiet machines.** It took 6.4 µs for each row change, against 11, and was 17% idle. The closed loop is then bound by latency: 4,096 transactions of ten rows in 52 ms.
 - The last two runs gave the session threads a time slice of 4 ms, so that the log's and the network's threads preempt them. The stolen time fell too, so that change's own gain is unknown.
 - Loading 12 million indexed entries with a cache of 32 MiB ran at 14,000 rows/s, and failed twice, so the large ledger was not measured. The session loops spent 54% of their time locating the same leaves again.
+
+**Third question.** With all nine log nodes fed, does the latency approach the floor's? What does a backup cost at that rate, what limits the large ledger, and how long does the repair of a node's 40 copies take in a site outage?
