@@ -55,3 +55,5 @@ stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,8
 - Loading 12 million indexed entries with a cache of 32 MiB ran at 14,000 rows/s, and failed twice, so the large ledger was not measured. The session loops spent 54% of their time locating the same leaves again.
 
 **Third question.** With all nine log nodes fed, does the latency approach the floor's? What does a backup cost at that rate, what limits the large ledger, and how long does the repair of a node's 40 copies take in a site outage?
+
+**Fourth question.** Does 750,000/s hold for five minutes within the latency limit, also with a site down and stalling nodes, and how does the capacity compare with 9943ee9's?
