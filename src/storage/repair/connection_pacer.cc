@@ -14,9 +14,9 @@ constexpr Duration kMaxInterval = 1s;
 
 }  // namespace
 
-void ConnectionPacer::WaitForTurn(absl::FunctionRef<bool()> is_needed, absl::FunctionRef<bool()> is_urgent) {
+void ConnectionPacer::WaitForTurn(absl::FunctionRef<bool()> is_needed) {
   if (!is_needed()) return;
-  Waiter waiter{is_needed, is_urgent};
+  Waiter waiter{is_needed};
   waiters_.push_back(&waiter);
   if (!std::exchange(is_granting_, true)) Spawn([this] { GrantTurns(); });
   waiter.released.Wait();
@@ -31,10 +31,8 @@ void ConnectionPacer::GrantTurns() {
     SleepUntil(std::max(last_turn_time_ + interval / 2, GetTime()) + jitter);
     if (!ReleaseUnneededWaiters()) break;
     last_turn_time_ = GetTime();
-    // The first of the urgent ones, or of all.
-    const auto next = std::ranges::max_element(waiters_, {}, [](const Waiter* waiter) { return waiter->is_urgent(); });
-    (*next)->released.Notify();
-    waiters_.erase(next);
+    waiters_.front()->released.Notify();
+    waiters_.erase(waiters_.begin());
   }
   is_granting_ = false;
 }

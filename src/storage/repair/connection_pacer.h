@@ -16,9 +16,8 @@ class ConnectionPacer {
  public:
   explicit ConnectionPacer(Environment& environment) : environment_(environment) {}
 
-  // Suspends until the next attempt may start, or `is_needed` is false. Turns go in the order of the calls, but first
-  // to those for which `is_urgent` is true by then. `is_urgent` is called only while `is_needed` is true.
-  void WaitForTurn(absl::FunctionRef<bool()> is_needed, absl::FunctionRef<bool()> is_urgent);
+  // Suspends until the next attempt may start, or `is_needed` is false. Turns go in the order of the calls.
+  void WaitForTurn(absl::FunctionRef<bool()> is_needed);
 
   // `duration` lasted until the first reply. A timeout is no sample, since the peer may be down.
   void RecordConnection(Duration duration) { connection_time_ += (duration - connection_time_) / kSampleCount; }
@@ -28,7 +27,6 @@ class ConnectionPacer {
 
   struct Waiter {
     absl::FunctionRef<bool()> is_needed;
-    absl::FunctionRef<bool()> is_urgent;
     Event released;
   };
 

@@ -428,9 +428,9 @@ std::vector<PeerCopy> Gossip::CompareWithPeers(const SegmentCopy& copy, const Qu
     for (bool is_hedge = awaits_connected_peers; const Candidate& candidate : unconnected) {
       if (std::exchange(is_hedge, true) && hedge_delay > 0ms) Sleep(hedge_delay);
       if (is_paced) {
-        // The round holds `copy` while its answers are needed.
-        connection_pacer_.WaitForTurn([&] { return answers->are_needed && NeedsConnection(*candidate.peer); },
-                                      [&] { return copy.gossip.is_urgent; });
+        // The round holds `copy` while its answers are needed. VDL waits for an urgent copy, so that is not paced.
+        connection_pacer_.WaitForTurn(
+            [&] { return answers->are_needed && !copy.gossip.is_urgent && NeedsConnection(*candidate.peer); });
       }
       if (!answers->are_needed) return;
       Spawn([ask_peer, candidate] { ask_peer(candidate); });

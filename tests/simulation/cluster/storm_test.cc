@@ -283,6 +283,25 @@ TEST_F(SiteReturnStormTest, SegmentsWithoutWriteQuorumCatchUpFirst) {
   });
 }
 
+// The writer has discarded what the node missed before the outage, and VDL waits until its peers have supplied that.
+TEST_F(SiteReturnStormTest, NodeThatWasAwayBeforeAnOutageReleasesDurablePointSoon) {
+  RunTest([&] {
+    Sleep(2s);
+    ShareProcessor(4ms);
+    cluster_->GetMachine("b3").Kill();
+    CommitUntil([end_time = GetTime() + 4s] { return GetTime() > end_time; }, 10s);
+    cluster_->GetMachine("b3").Restart();
+    Sleep(500ms);
+    SetSiteCutOff(true);
+    const TimePoint cut_time = GetTime();
+    CommitUntil([&] { return GetTime() > cut_time + 300ms; }, 10s);
+    Lsn commit_lsn;
+    writer_->UseVolume([&](volume::Volume& volume) { commit_lsn = volume.GetDurableLsn(); });
+    CommitUntil([&] { return FetchNodeDurableLsn("a1") >= commit_lsn; }, 25s);
+    EXPECT_LT((GetTime() - cut_time) / 1ms, 5000);
+  });
+}
+
 TEST_F(StormTest, CommitsResumeSoonAfterPowerLossEverywhere) {
   RunTest([&] {
     Machines machines = cluster_->GetMachines();
