@@ -20,7 +20,7 @@ Every limit was a count or a fixed time, and so none tightened under overload.
 - `ConnectionPacer` spaces a node's attempts by 32 times their recent duration, and at most 1 s. So about one node in 32 is in a handshake, on any machine. Since a copy
   needs a connection before it can fetch, that paces the fetches too. In a small cluster the first few connections serve every copy.
 - The turns have jitter. Without it the simulated nodes stayed in step, measured each other's bursts, and needed 27 s instead of 19.
-- The controller marks a lagging copy as urgent if the others are no write quorum, and it gets the next turn. Otherwise one more failure would hold VDL until the site had
+- The controller marks a lagging copy as urgent if the others are no write quorum, and it [is not paced](paced_copy_holds_durable_point.md). Otherwise one more failure would hold VDL until the site had
   nearly caught up: 9.4 s instead of 3.6 in `SiteReturnStormTest`, and possibly beyond the 30 s after which writes wait.
 - A copy asks its connected peers first, and the one in its own site last. Its round ends as soon as the writer has supplied what it lacked.
 
