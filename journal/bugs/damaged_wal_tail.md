@@ -22,6 +22,3 @@ Unverified copies report it. `QuorumRule::IsTrustedReadQuorum` then requires tha
 
 **Tests.** `damaged_tail_test.cc`: the first four tests fail without the rule. `HideCommitsBehindOldDisks` declares the holders lost in random seeds, and the
 promise check has `declare_site_lost_with_damaged_tails`.
-
-**The cost, seen once.** In one promise check, `destroy_site_in_power_loss` found damaged last groups on two nodes just after their kill, and the volume stayed closed as described. The disks were gone before they
-could be examined, so that the kill tore those writes is an inference. The scenario had required writes without an operator. It now follows the runbook, within the same 30 s, and still requires every acknowledged commit.

@@ -67,22 +67,6 @@ class Operator:
         if not is_available:
             self.save_status(f"no commit: {situation}")
 
-    def expect_commit_despite_torn_writes(self, promise: str, situation: str) -> None:
-        """Two torn WAL writes beside a lost site keep the volume closed until the operator consents to a loss.
-
-        A torn write was never acknowledged, so the consent excuses no lost commit, and it extends no timeout.
-        """
-        deadline = time.monotonic() + self._availability_timeout
-        with self.expect(promise, situation, Requirement.AVAILABLE):
-            is_available = self.wait_for_commit(self._availability_timeout / 4)
-            while not is_available and (remaining_time := deadline - time.monotonic()) > 0:
-                if "The last WAL group of" in self.cluster.try_command("status")[1]:
-                    logging.info("accept the loss of torn WAL groups")
-                    self.cluster.try_command("recover", "--accept-data-loss")
-                is_available = self.wait_for_commit(min(remaining_time, 2 * self.time_scale))
-        if not is_available:
-            self.save_status(f"no commit: {situation}")
-
     def resume_all(self) -> None:
         self.cluster.apply_action("resume", self.cluster.processes)
         self.cluster.start_processes(self.cluster.processes)

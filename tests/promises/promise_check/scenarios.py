@@ -132,7 +132,7 @@ def destroy_site_in_power_loss(operator: Operator, generator: random.Random) -> 
     cluster.apply_action("wipe", cluster.select_names(site=site))
     cluster.start_processes(name for name, process in cluster.processes.items() if process.site != site)
     operator.declare_lost(f"site-{site}")
-    operator.expect_commit_despite_torn_writes("P1", "a site declared lost after a power loss")
+    operator.expect_commit("P1", "a site declared lost after a power loss")
     operator.resume_all()
     operator.recover_from_damage()
 
