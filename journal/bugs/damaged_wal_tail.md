@@ -22,3 +22,8 @@ Unverified copies report it. `QuorumRule::IsTrustedReadQuorum` then requires tha
 
 **Tests.** `damaged_tail_test.cc`: the first four tests fail without the rule. `HideCommitsBehindOldDisks` declares the holders lost in random seeds, and the
 promise check has `declare_site_lost_with_damaged_tails`.
+
+**False evidence, found later.** One promise check stayed closed after a power loss and a lost site, because two nodes reported damaged tails. The first guess was that the kill had torn their writes, and
+the check was changed to accept the loss. A review rejected that: after clean stops, 6 of 126 disks reported damage too. A file counted as recycled only if an old header followed the WAL's end, so an end
+inside its last old group looked like a destroyed header. Recycling now writes an old header into the file's last block, and the check is as it was. Ignoring such bytes instead would have missed real damage.
+A file that an earlier release recycled can still give the false report. The test is `WalTest.EndInsideARecycledFilesLastOldGroupIsNoDamage`.

@@ -244,6 +244,13 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
       return PrepareNextFile();
     }
     ExitOnDiskError(environment_, status, old_name);
+    // HasDamagedWalGroup knows a recycled file by an old header after the WAL's end. This provides one for every end.
+    const uint64_t marker_offset = (file.size - 1) / kDiskBlockBytes * kDiskBlockBytes;
+    WalGroupBuilder marker(MakeWalPosition(number - 1, marker_offset), /*previous_end=*/UINT64_MAX, {});
+    marker.Seal(/*incarnation=*/0);
+    const WriteRequest request{marker_offset, marker.GetBytes()};
+    ExitOnDiskError(environment_, RetryWhileDiskIsFull([&] { return file.file->WriteDurably(request); }),
+                    GetWalFileName(number));
   }
   ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
   return file;

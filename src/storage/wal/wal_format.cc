@@ -86,6 +86,11 @@ bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPositio
     if (!ConsumeFixed(block, header)) break;
     // Each of the two fields identifies the header if the other is damaged.
     if (header.position == position + offset || header.previous_end == wal_end) return true;
+    // A file's first group follows the previous file, whose end is unknown once that has been released.
+    if (GetWalOffset(position + offset) == 0 && header.format_version == kWalFormatVersion &&
+        GetWalFile(header.previous_end) + 1 == GetWalFile(position)) {
+      return true;
+    }
     is_recycled |=
         header.format_version == kWalFormatVersion && GetWalOffset(header.position) == GetWalOffset(position + offset);
   }

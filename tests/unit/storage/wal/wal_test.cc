@@ -214,6 +214,23 @@ TEST_F(WalTest, ReportsAMissingFile) {
   }
 }
 
+TEST_F(WalTest, EndInsideARecycledFilesLastOldGroupIsNoDamage) {
+  options_.retained_wal_bytes = 0;
+  // Each count ends the WAL at another offset of a recycled file, whose old groups had several blocks.
+  for (size_t small_group_count = 1; small_group_count <= 24; ++small_group_count) {
+    const auto body = [&](Wal& wal) {
+      for (size_t count = 0; count < 24 + small_group_count; ++count) {
+        first_file_ = GetWalFile(CommitEntry(wal, count < 24 ? 6 * kDiskBlockBytes : 100));
+        wal.ReleaseFiles(first_file_);
+      }
+    };
+    ASSERT_TRUE(RunProcess(body).ok());
+    ASSERT_TRUE(RunProcess().ok());
+    ASSERT_FALSE(has_damaged_tail_) << small_group_count;
+  }
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
+}
+
 TEST_F(WalTest, NeverReplaysARecycledFilesOldContents) {
   options_.retained_wal_bytes = 0;
   WalPosition last_position = 0;
