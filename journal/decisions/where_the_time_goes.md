@@ -54,6 +54,39 @@ stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,8
 - The last two runs gave the session threads a time slice of 4 ms, so that the log's and the network's threads preempt them. The stolen time fell too, so that change's own gain is unknown.
 - Loading 12 million indexed entries with a cache of 32 MiB ran at 14,000 rows/s, and failed twice, so the large ledger was not measured. The session loops spent 54% of their time locating the same leaves again.
 
-**Third question.** With all nine log nodes fed, does the latency approach the floor's? What does a backup cost at that rate, what limits the large ledger, and how long does the repair of a node's 40 copies take in a site outage?
+## With all nine log nodes fed, and a backup (c4d0b97, f5df6d2)
 
-**Fourth question.** Does 750,000/s hold for five minutes within the latency limit, also with a site down and stalling nodes, and how does the capacity compare with 9943ee9's?
+**Question.** Does the latency approach the floor's? What does a backup cost, what limits the large ledger, and how long does the repair of 40 copies take in a site outage?
+
+| | Closed loop | 750,000/s offered | 300,000/s offered | The large ledger |
+|---|---|---|---|---|
+| Hexad, row changes/s | 846,000, 621,000, 888,000 | 679,000, 632,000 | Held, with a p99 of 583 ms | 188,000; 221,000 on 2,048 connections |
+| The floor | 848,000, 1,295,000 | Held, 71 and 72 ms | Held, 74 ms | 478,000 |
+| From the seal to the quorum: half; 99% | 16; 33 ms | 8; 25 | 6; 12 | 6; 12. A read message: 16; 98 |
+| The writer: user; kernel; stolen; idle | 55%; 27%; 2%; 17% | 44%; 24%; 2%; 30% | 27%; 23%; 5%; 44% | 51%; 28%; 0%; 21% |
+| The slower client machine: stolen; idle | 7%; 28% | 21%; 24% | 40%; 26% | Not used |
+
+- **The last was a client machine.** Its proxy and generator needed up to 4.5 cores for half of the load, and its host withheld up to three. From the other machine alone, 300,000/s had a p99 of 50 ms, and the floor 83.
+- The large ledger took 23 µs of the writer for each row change: 3 cores in sessions, 1 in reads and 1.8 in the tunnel. Its load ran at 889,000 entries/s, after [the fix](../bugs/bulk_commits_evict_each_other.md).
+- The store held 6.9 GB after a replica stream of 3.85 GB.
+- After the kill of a node in an outage, the first of 40 transfers ended after 1.5 s, and each took 56 to 192 ms.
+
+## Five minutes, and a site down (f37f934)
+
+**Question.** Does 750,000/s hold for five minutes within the latency limit, also with a site down and stalling nodes? [The manual](../../docs/scale.md#with-log-nodes) has the figures.
+
+- No. In periods of 15 s the rate followed the writer's stolen time: 530,000 to 630,000/s with 1.3 to 2 cores stolen, and 790,000 to 880,000 with 0.3 or less. At least 1.2 cores were idle throughout. A run of 8 s just before held the rate, with a p99 of 152 ms against the floor's 258.
+- The first outage, at 600,000/s, **stopped commits for 240 s**, and lost none. [A paced copy held VDL](../bugs/paced_copy_holds_durable_point.md), and then [successors deposed each other](../bugs/large_log_tail_deposes_successors.md).
+- With the first of those fixed, the rate held for 65 s of the outage, and VDL trailed only by the current stall. Then [three brief refusals](../bugs/replacement_in_outage_refuses_writes.md) each made thousands of connections log in again.
+  The rate stayed near 520,000/s between them, although the writer had three idle cores and none stolen. That is unexplained.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| Latency, not cores, bounds 4,096 connections | 17% of the writer is idle at capacity, and a transaction takes about 45 ms, of which the log's phases are under 20 |
+| The client side | The proxy takes 3.5 to 5.5 µs for each row change and the generator 4, against the writer's 6 |
+| The tunnel, which a real network card would not have | 1.4 of the writer's 8 cores |
+| The large ledger's reads | 1.55 for each row change, at 16 to 25 ms for each message |
+
+In the simulator, seed 56009699 of commit 9b6b857 stayed closed with four of nine log copies lost, in three sites. That was not diagnosed.
