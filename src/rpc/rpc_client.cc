@@ -7,6 +7,8 @@
 #include "rpc/rpc_format.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad {
 namespace {
@@ -106,7 +108,9 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     if (std::exchange(is_flushing_, true)) return;
     Spawn(loop, [self = shared_from_this(), channel = channel_] {
       // On failure the receiving fiber sees the closed channel, and fails the calls.
+      const TimePoint start = GetTime();
       if (!channel->Flush(kNoDeadline).ok()) channel->Close();
+      experiment::Record(experiment::kProbeSend, GetTime() - start);
       if (self->channel_ == channel) self->is_flushing_ = false;
     });
   }

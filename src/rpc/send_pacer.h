@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "runtime/clock.h"
+#include "runtime/experiment.h"
 
 namespace hexad {
 
@@ -28,7 +29,7 @@ class SendPacer {
   void RecordSend(TimePoint now) {
     if (const Duration elapsed = now - period_start_; elapsed >= kActivityPeriod) {
       const bool is_busy = active_count_ >= kMinPacedSessionCount && elapsed < 2 * kActivityPeriod;
-      interval_ = is_busy ? std::min(max_interval_, active_count_ * kIntervalPerSession) : Duration::zero();
+      interval_ = is_busy ? std::min(max_interval_, active_count_ * experiment::Get(experiment::kPace, 4000) * 1ns) : Duration::zero();
       period_start_ = now;
       active_count_ = 0;
       ++period_;

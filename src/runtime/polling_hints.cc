@@ -1,4 +1,6 @@
 #include "runtime/polling_hints.h"
+#include "runtime/experiment.h"
+#include "runtime/fiber.h"
 
 namespace hexad {
 namespace {
@@ -10,7 +12,7 @@ thread_local TimePoint work_expectation_time = TimePoint::min();
 
 void DelayPollingUntil(TimePoint end_time) { poll_delay_end = end_time; }
 
-void ExpectWork(TimePoint now) { work_expectation_time = now; }
+void ExpectWork(TimePoint now) { work_expectation_time = std::max(work_expectation_time, now); }
 
 TimePoint GetPollDelayEnd() { return poll_delay_end; }
 

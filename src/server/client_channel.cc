@@ -9,10 +9,13 @@
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "sql/parser/query_shape.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad::server {
 namespace {
 
+thread_local TimePoint read_time;
 // Leaves room for a Parse message's name and parameter types.
 constexpr size_t kMaxQueryMessageBytes = sql::kMaxQueryBytes + (size_t{1} << 20);
 // As in PostgreSQL, a greater length is a framing error.
@@ -185,6 +188,7 @@ void ClientChannel::ReadFromStream() {
     // The stall may also have delayed the last reply, which the client must have time to answer.
     deadline = GetTime() + (is_timer_late ? std::clamp<Duration>(timeout, kIdleExtension, 1s) : kIdleExtension);
   }
+  read_time = GetTime();
   if (!status.ok()) Close(std::nullopt);
 }
 
@@ -261,6 +265,7 @@ void ClientChannel::Flush() {
   ClearPendingStatement();
   // A commit since the reads proves leadership once it is durable, and saves a round.
   if (barrier_.needs_leadership) barrier_.needs_leadership = session_->TakeOutputBarrier().needs_leadership;
+  experiment::Record(experiment::kExecute, GetTime() - read_time);
   output_.Seal(barrier_);
   completion_begin_ = completion_end_ = 0;
   barrier_.needs_leadership = false;

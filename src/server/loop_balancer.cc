@@ -1,4 +1,7 @@
 #include "server/loop_balancer.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
+#include "runtime/fiber.h"
 
 #include <algorithm>
 #include <utility>
@@ -57,7 +60,7 @@ size_t LoopBalancer::MeasureNeededCount(TimePoint now) {
     is_saturated |= utilization >= kSaturatedUtilization;
   }
   if (is_saturated) return loops_.size();
-  return std::min(static_cast<size_t>(total_utilization / kTargetUtilization) + 1, loops_.size());
+  return std::min(static_cast<size_t>(total_utilization * 100 / experiment::Get(experiment::kUtilization, 60)) + 1, loops_.size());
 }
 
 }  // namespace hexad::server

@@ -11,6 +11,7 @@
 #include "runtime/probe.h"
 #include "server/commit_releaser.h"
 #include "server/message_writer.h"
+#include "runtime/experiment.h"
 
 namespace hexad::server {
 namespace {
@@ -142,7 +143,9 @@ void OutputQueue::WaitForFirstBarrier() {
   if (!engine_.IsSatisfied(barrier)) {
     const size_t range_count = ranges_.size();
     is_waiting_for_barrier_ = true;
+    const TimePoint start = GetTime();
     engine_.WaitForBarrier(barrier, GetTime() + commit_timeout_);
+    experiment::Record(barrier.needs_leadership ? experiment::kRoundWait : experiment::kCommitWait, GetTime() - start);
     is_waiting_for_barrier_ = false;
     last_release_time_ = GetTime();
     // One confirmation of leadership covers every snapshot that was taken before it began.
@@ -174,7 +177,10 @@ bool OutputQueue::SendProbe() {
 }
 
 bool OutputQueue::SendBytesInFlight() {
+  const TimePoint start = GetTime();
+  if (experiment::Get(experiment::kPollSessions)) ExpectWork(start + experiment::Get(experiment::kPollSessions) * 1us);
   const bool is_written = bytes_in_flight_.empty() || stream_.Write(bytes_in_flight_, kNoDeadline).ok();
+  experiment::Record(experiment::kSend, GetTime() - start);
   bytes_in_flight_.clear();
   HandleSentOutput();
   return is_written;

@@ -8,10 +8,13 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/processor.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad::volume {
 namespace {
 
+std::atomic<TimePoint> raise_time;
 constexpr size_t kMinGroupedWaiterCount = 16;
 
 }  // namespace
@@ -20,6 +23,7 @@ void Watermark::Raise(uint64_t value) {
   std::unique_lock lock(mutex_);
   if (is_aborted_ || value <= GetValue()) return;
   value_.store(value, std::memory_order_release);
+  if (experiment::Get(experiment::kTimers)) raise_time = GetTime();
   WakeWaiters(std::move(lock), value);
 }
 
@@ -62,7 +66,9 @@ absl::Status Watermark::WaitFor(uint64_t value, TimePoint deadline) {
     Event event;
     waiters_.emplace(value, Waiter{EventLoop::GetCurrent(), &event});
     lock.unlock();
-    if (!event.Wait(deadline)) {
+    if (event.Wait(deadline)) {
+ experiment::Record(experiment::kWake, GetTime() - raise_time.load());
+ } else {
       lock.lock();
       const auto [begin, end] = waiters_.equal_range(value);
       const auto waiter = std::find_if(begin, end, [&](const auto& entry) { return entry.second.event == &event; });

@@ -16,6 +16,8 @@
 #include "runtime/polling_hints.h"
 #include "runtime/spin_lock.h"
 #include "runtime/system/thread_start.h"
+#include "runtime/experiment.h"
+#include "runtime/fiber.h"
 
 namespace hexad {
 namespace {
@@ -183,6 +185,7 @@ bool SystemEventLoop::TrySpinUntil(TimePoint end_time) {
     if (PollDescriptors(0) || HasTasks() || timers_.GetEarliestDeadline() <= now) {
       return true;
     }
+    if (experiment::Get(experiment::kYield)) sched_yield();
   }
   return false;
 }

@@ -9,6 +9,9 @@
 
 #include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
+#include "runtime/fiber.h"
 
 namespace hexad {
 namespace {
@@ -49,7 +52,7 @@ DiskOperation SystemFile::MakeWrite(Kind kind, const WriteRequest& request) cons
 }
 
 void SystemFile::ExecuteOperations(std::span<DiskOperation> operations) {
-  if (!use_io_uring_ || !TryExecuteInRing(operations)) {
+  if (!use_io_uring_ || experiment::Get(experiment::kPool) || !TryExecuteInRing(operations)) {
     return ExecuteInPool(pool_, operations);
   }
   for (DiskOperation& operation : operations) {

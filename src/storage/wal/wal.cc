@@ -7,10 +7,13 @@
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad::storage {
 namespace {
 
+std::deque<TimePoint> open_times;
 constexpr size_t kMaxBufferedGroups = 4;
 // A new file is this fraction of the WAL, so a small WAL stays small and a growing one rolls rarely.
 constexpr uint64_t kFileSizeDivisor = 4;
@@ -108,6 +111,7 @@ void Wal::OpenGroup() {
     file_work_event_.Notify();
   }
   groups_.emplace_back(position, previous_end, std::move(spare_buffer_));
+  open_times.push_back(GetTime());
   group_event_.Notify();
 }
 
@@ -146,10 +150,15 @@ void Wal::WriteGroups() {
       continue;
     }
     WalGroupBuilder& group = groups_.front();
+    experiment::Record(experiment::kNodeQueue, GetTime() - open_times.front());
+    open_times.pop_front();
+    if (experiment::Get(experiment::kPollNodes)) ExpectWork(GetTime() + experiment::Get(experiment::kPollNodes) * 1us);
     group.Seal(incarnation_);
     WalFile& file = files_.at(GetWalFile(group.GetPosition()));
     const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
     const absl::Status status = WriteGroup(*file.file, group);
+    experiment::Record(experiment::kWalWrite, GetTime() - *start_time);
+    if (experiment::Get(experiment::kPollNodes)) ExpectWork(GetTime() + experiment::Get(experiment::kPollNodes) * 1us);
     write_latency_ += (std::min(GetTime() - *start_time, kMaxLatencySample) - write_latency_) / kLatencySampleCount;
     request_start_times_.erase(start_time);
     if (absl::IsResourceExhausted(status)) {
@@ -243,7 +252,7 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
 }
 
 bool Wal::WaitForFillBudget(uint64_t bytes) {
-  const TimePoint deadline = GetTime() + Duration(1s) * bytes / options_.wal_fill_bytes_per_second;
+  const TimePoint deadline = GetTime() + Duration(1s) * bytes / (options_.wal_fill_bytes_per_second * experiment::Get(experiment::kFill, 1));
   while (!is_file_nearly_full_) {
     // Filling a file can take half a minute, and a reclaiming node needs the space of its released files now.
     if (spare_space_limit_ && RemoveUnusedFile()) continue;

@@ -9,6 +9,7 @@
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
 #include "volume/writer/durability_tracker.h"
+#include "runtime/experiment.h"
 
 namespace hexad::volume {
 namespace {
@@ -39,6 +40,7 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
 }
 
 absl::Status LeadershipRounds::ConfirmLeadership(TimePoint deadline) {
+  if (experiment::Get(experiment::kNoRounds)) return absl::OkStatus();
   const uint64_t round = last_begun_round_ + (IsBugInjected("skip_lease_check") ? 0 : 1);
   for (uint64_t requested_round = requested_round_; requested_round < round;) {
     if (requested_round_.compare_exchange_weak(requested_round, round)) {
@@ -98,7 +100,7 @@ TimePoint LeadershipRounds::BeginProbeIfDue(TimePoint now) {
              (callbacks_.has_unsealed_records() || last_begun_round_ >= round)) {
     interval = round_trip_;
   } else if (!probes_.empty()) {
-    interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), kMinOverlapInterval);
+    interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), experiment::Get(experiment::kProbeInterval, 50) * 1us);
   }
   if (now < last_probe_.start_time + interval) return last_probe_.start_time + interval;
 
@@ -135,14 +137,15 @@ void LeadershipRounds::SelectRoute(TimePoint now) {
     if (state_.topology.FindRoute(++probed_segment_) == nullptr) probed_segment_ = 0;
   }
   RoutePointer route = state_.topology.FindRoute(probed_segment_);
-  if (route == route_) return;
+  static int64_t variant = 0;
+  if (std::exchange(variant, experiment::Get(experiment::kProbeLoops)) == experiment::Get(experiment::kProbeLoops) && route == route_) return;
   route_ = std::move(route);
   ++route_number_;
   queried_members_ = kAllMembers;
   witnesses_.clear();
   for (const Node* node : route_->nodes) {
     witnesses_.push_back(
-        {ProbeClient(state_.environment.GetNetwork(), loop_, *node), Backoff(state_.environment, kQueryBackoff)});
+        {ProbeClient(state_.environment.GetNetwork(), variant == 1 ? node->loop : variant == 2 ? *state_.log_loops[witnesses_.size() % 2] : variant == 3 ? *state_.log_loops[witnesses_.size() / 2 % 3] : loop_, *node), Backoff(state_.environment, kQueryBackoff)});
   }
 }
 
@@ -189,6 +192,7 @@ void LeadershipRounds::HandleReply(uint64_t route_number, size_t member_index, c
   const TimePoint now = GetTime();
   Witness& witness = witnesses_[member_index];
   --witness.pending_count;
+  experiment::Record(experiment::kProbeReply, now - query.start_time);
   if (is_polling_.load(std::memory_order_relaxed)) ExpectWork(now);
   uint64_t round = 0;
   if (is_confirmation) {
@@ -201,6 +205,7 @@ void LeadershipRounds::HandleReply(uint64_t route_number, size_t member_index, c
   }
   if (round != 0) {
     no_quorum_since_ = kNoDeadline;
+    experiment::Record(experiment::kProbeTrip, now - query.start_time);
     round_trip_ += (std::min(now - query.start_time, kMetadataHedgeDelay) - round_trip_) / 8;
     if (queried_members_ == kAllMembers) {
       queried_members_ =

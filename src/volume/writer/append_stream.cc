@@ -10,6 +10,8 @@
 #include "runtime/backoff.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad::volume {
 namespace {
@@ -66,6 +68,7 @@ void AppendStream::QueueChunk(std::string_view chunk) {
   } else if (was_empty) {
     const TimePoint now = GetTime();
     queue_send_time_ = schedule_.GetNextTime(now);
+    if (experiment::Get(experiment::kLazy) && node_.site.back() == 'c') queue_send_time_ = now + experiment::Get(experiment::kLazy) * 1us;
     if (queue_send_time_ > now) RecordProbe("volume.scheduled_frame");
   } else {
     return;
@@ -259,6 +262,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
   if (reply_.subscription_id() != 0) UpdateSubscriptionReport();
   if (reply_.frame_count() > answered_frame_count_) {
     answered_frame_time_ = send_times_[reply_.frame_count() - answered_frame_count_ - 1];
+    experiment::Record(experiment::kFrameTrip, GetTime() - answered_frame_time_.load());
     if (send_times_.size() >= kMaxUnansweredFrameCount) sender_wakeup_.NotifyOne();
     for (; answered_frame_count_ < reply_.frame_count(); ++answered_frame_count_) send_times_.pop_front();
     last_answer_time_ = GetTime();
@@ -311,6 +315,7 @@ void AppendStream::SendFrames(Channel& channel) {
       continue;
     }
     QueueFrame(channel);
+    if (experiment::Get(experiment::kPollWriter)) ExpectWork(GetTime() + experiment::Get(experiment::kPollWriter) * 1us);
     heartbeat_time = send_times_.back() + options_.heartbeat_period;
     if (!channel.Flush(kNoDeadline).ok()) {
       channel.Close();

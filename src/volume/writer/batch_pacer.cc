@@ -4,6 +4,8 @@
 
 #include "runtime/fiber.h"
 #include "runtime/spin_lock.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad::volume {
 namespace {
@@ -26,12 +28,18 @@ Duration BatchPacer::WaitForWindow(size_t message_count) {
         rounds_.size() < kMinBatchCountForPacing
             ? options_.max_batch_interval
             : std::max(options_.max_batch_interval, sustained_latency_ / kMinBatchCountForPacing);
-    return std::max(min_interval, std::min(smoothed_latency_ / options_.batches_per_round_trip, max_interval));
+    return std::max(min_interval, std::min(smoothed_latency_ / experiment::Get(experiment::kBatches, 2), max_interval));
   }
   // The latency includes the wait for the seal, so half of it keeps about one batch in flight
   // (journal/decisions/scale.md).
   return std::max(min_interval,
                   std::min<Duration>(smoothed_latency_ / 2, options_.max_message_interval * message_count));
+}
+
+void BatchPacer::WaitUntilIdle(TimePoint deadline) {
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  while (!rounds_.empty() && window_opened_.Wait(lock, deadline)) {
+  }
 }
 
 void BatchPacer::AddBatch(const Batch& batch, uint64_t round) {
@@ -43,6 +51,7 @@ void BatchPacer::AddBatch(const Batch& batch, uint64_t round) {
 uint64_t BatchPacer::CompleteBatch(const Batch& batch) {
   const TimePoint now = GetTime();
   const Duration latency = now - batch.append_time;
+  experiment::Record(experiment::kQuorum, latency);
   const std::unique_lock lock = LockWithSpinning(mutex_);
   complete_bytes_ += batch.record_bytes;
   commit_latencies_.RecordLatency(now, latency);

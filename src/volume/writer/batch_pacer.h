@@ -21,6 +21,7 @@ class BatchPacer {
   // the next.
   Duration WaitForWindow(size_t message_count);
 
+  void WaitUntilIdle(TimePoint deadline);
   // `round` is the batch's leadership round.
   void AddBatch(const Batch& batch, uint64_t round);
   // Batches complete in order. Returns the round.

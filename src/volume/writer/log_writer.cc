@@ -6,6 +6,8 @@
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
+#include "runtime/experiment.h"
+#include "runtime/polling_hints.h"
 
 namespace hexad::volume {
 
@@ -94,10 +96,15 @@ void LogWriter::RunSealer() {
     if (is_backlogged) {
       Yield();
     } else if (GetTime() < last_seal_time + interval) {
-      SleepUntil(last_seal_time + interval);
+      if (experiment::Get(experiment::kSealOnCompletion)) {
+ pacer_.WaitUntilIdle(last_seal_time + interval);
+ } else {
+ SleepUntil(last_seal_time + interval);
+ }
     }
     last_seal_time = GetTime();
     const BatchPointer batch = buffer_.SealBatch(*encoder_);
+    experiment::Record(experiment::kSealWait, last_seal_time - batch->append_time);
     is_backlogged = buffer_.HasUnsealedRecords();
     pacer_.AddBatch(*batch, rounds_.BeginRound());
     sealed_lsn_ = batch->end;
