@@ -5,7 +5,7 @@ export HEXAD_BINARY=$PWD/build/release/hexad
 f=fill=16
 all=$f,yield=1,pw=1000,pn=500,ps=1000,soc=1
 bench() { echo "scripts/bench $* --duration 2 --scale 0.3 --no-peer 2>/dev/null | tail -n +2 | tr -s ' ' | cut -c1-70"; }
-cpu() { echo "(sleep $1; top -H -b -d1 -n2 -w200 | awk '/^top/ {n++} n == 2 && \$9 + 0 > 3 {c[\$12] += \$9; k[\$12]++} END {for (t in c) if (c[t] > 25) printf \"%s=%dx%d \", t, c[t] / k[t], k[t]}') &"; }
+cpu() { echo "(top -H -b -d1 -n$1 -w200 | bench/busiest.awk) &"; }
 case $1 in
   1) lscpu | grep -E 'family|Thread' | xargs; uname -r
      s 8,32 pg up timers=1 yield=0 yield=1 pw=1000 pn=500 ps=1000 soc=1 batches=4 lazy=4000 pl=1 pl=3 util=30 norounds=1 yield=0 ;;
@@ -13,5 +13,5 @@ case $1 in
   3) s 8,32 up,$f $all $all,lazy=4000 $all,pl=1 $all,pl=2 $all,pl=3 $all,batches=4 $all,util=30 $all,pi=100 $all,pn=0 $all,pw=0 $all,ps=0 $all,yield=0 $all,soc=0 $all,lazy=4000,pl=3,batches=4,util=30,timers=1 $all,lazy=4000,batches=4 | sed "s/$all/all/" ;;
   4) (s 8,32,256 up,$f $f,timers=1 $all $f,yield=1 $all,lazy=4000 $all,pi=200 $all,util=30 $f,norounds=1 up,$f:--log-nodes $f $all pg) | sed "s/$all/all/;s/$f/f/" ;;
   5) s 8 "sh:$(bench locking)" "sh:$(bench locking --set proxy.max_spin_duration=50us)" "sh,yield=1,pace=1:$(bench locking --set proxy.max_spin_duration=50us)" ;;
-  6) s 8 "sh:$(cpu 13) $(bench deferred)" "sh:$(cpu 13) $(bench deferred --set proxy.thread_count=8)" "sh:$(cpu 15) $(bench applications --workload sysbench-rw)" "sh,norounds=1:$(bench applications --workload sysbench-rw)" ;;
+  6) s 8 "sh:$(cpu 20) $(bench deferred)" "sh:$(cpu 14) $(bench applications --workload sysbench-rw)" "sh,norounds=1:$(bench applications --workload sysbench-rw)" ;;
 esac
