@@ -24,6 +24,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A small cache that thrashes under the large ledger](decisions/cache_thrashing.md)
 - [Old page versions in the cache](decisions/old_version_cache.md)
 - [Compact frames and wide read batches](decisions/compact_frames.md)
+- [The cost of a cold row change](decisions/cold_row_cost.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)
 - [Freeing a dropped tree](decisions/dropping_a_tree.md)

@@ -34,7 +34,8 @@ hexad_add_library(volume
     reader/pending_reads.cc
     reader/read_relays.cc
     reader/read_targets.cc
-    replica/forwarding_tree.cc
+    relay_assignment.cc
+  replica/forwarding_tree.cc
     replica/log_service.cc
     replica/redo_backlog.cc
     replica/redo_follower.cc

@@ -121,6 +121,22 @@ RoutePointer Topology::GetLogRoute() const {
   return log_route_;
 }
 
+const Node* Topology::FindPreferredRelay(size_t group_index, RelayUse use) const {
+  const std::vector<Node*> nodes = ListNodes();
+  const auto member = std::ranges::find(nodes, group_index, &Node::relay_group_index);
+  if (member == nodes.end()) return nullptr;
+  std::map<size_t, std::vector<RelayCandidate>> candidates_by_group;
+  for (const Node* node : nodes) {
+    if (node->site != (*member)->site || node->IsLogNode() || node->IsDeclaredLost()) continue;
+    candidates_by_group[node->relay_group_index].push_back({node->index, node->GetClient()->GetAddress()});
+  }
+  const auto own_group = candidates_by_group.find(group_index);
+  if (own_group == candidates_by_group.end()) return nullptr;
+  std::vector<std::vector<RelayCandidate>> groups;
+  for (auto& [index, candidates] : candidates_by_group) groups.push_back(std::move(candidates));
+  return nodes[AssignRelays(groups)[std::distance(candidates_by_group.begin(), own_group)][use]];
+}
+
 bool Topology::ShouldUseLogSegment() const {
   const std::scoped_lock lock(mutex_);
   return metadata::ShouldUseLogSegment(

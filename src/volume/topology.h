@@ -12,6 +12,7 @@
 #include "protocol/page.h"
 #include "protocol/quorum.h"
 #include "rpc/rpc_client.h"
+#include "volume/relay_assignment.h"
 
 namespace hexad::volume {
 
@@ -92,6 +93,8 @@ class Topology {
   [[nodiscard]] RoutePointer FindRoute(SegmentId segment) const;
   // Null while the log segment has no voters.
   [[nodiscard]] RoutePointer GetLogRoute() const;
+  // The node that should relay for the group with this Node::relay_group_index. Null if it has only log nodes.
+  [[nodiscard]] const Node* FindPreferredRelay(size_t group_index, RelayUse use) const;
   // See metadata::ShouldUseLogSegment.
   [[nodiscard]] bool ShouldUseLogSegment() const;
 

@@ -60,6 +60,8 @@ void ExportReplicaLag(const std::string& replica_name, double lag_seconds, Metri
 }
 
 void ExportMetrics(const ReadCounters& counters, MetricSink& sink) {
+  sink.AddCounter("hexad_read_refusals_total", "Batched reads that a copy did not answer, and that were repeated.",
+                  static_cast<double>(counters.refusal_count));
   sink.AddCounter("hexad_read_queue_seconds_total", "Time that batched reads have waited for their batch to leave.",
                   static_cast<double>(counters.queue_wait_us) / 1e6);
   const LatencyHistogram& latencies = counters.batch_latencies;

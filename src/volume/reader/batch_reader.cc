@@ -79,7 +79,7 @@ BatchReader::BatchReader(VolumeState& state, ReadCounters& counters, MemberLooku
       counters_(counters),
       get_members_at_(std::move(get_members_at)),
       selector_(state.options.site),
-      relays_(state.environment.GetNetwork(), state.topology.GetCallLoops(), state.options.silence_timeout) {}
+      relays_(state.environment.GetNetwork(), state.topology, state.options.silence_timeout) {}
 
 void BatchReader::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                             Volume::ReadCallback callback) {
@@ -335,6 +335,7 @@ void BatchReader::HandleReply(Request& request, const absl::StatusOr<std::string
   for (size_t index = 0; index < request.reads.size(); ++index) {
     if (!answered[index]) unanswered_reads.push_back(request.reads[index]);
   }
+  counters_.refusal_count += unanswered_reads.size();
   QueueReads(unanswered_reads);
 }
 

@@ -26,6 +26,9 @@ constexpr double kMaxHedgeBudget = 4096;
 constexpr double kMinHedgeBudget = -512;
 // Probes go on down to this budget, so that hedges do not displace them.
 constexpr double kMinProbeBudget = -32;
+// A request that is slower than both this delay and this multiple of the median is hedged even beyond the budget.
+constexpr Duration kStalledNodeDelay = 300ms;
+constexpr int kStalledNodeFactor = 32;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
 // A node is slow if its expected delay exceeds this multiple of the median node's by the margin.
@@ -134,6 +137,11 @@ void CopySelector::MarkOverdue(const Node& node) { ++GetLoad(node).overdue_count
 
 Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
   return hedge_delay_ * (1 << 2 * std::min(earlier_request_count, 2));
+}
+
+// The late replies of one stalled node raise `hedge_delay_`, and only a general slowdown raises the median.
+Duration CopySelector::GetMaxHedgeDelay() const {
+  return std::min(GetHedgeDelay(2), std::max(kStalledNodeDelay, kStalledNodeFactor * median_latency_));
 }
 
 bool CopySelector::MayHedge(const Node& node) {

@@ -42,7 +42,7 @@ class CopySelector {
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
   [[nodiscard]] Duration GetRelayedHedgeDelay() const { return relayed_hedge_delay_; }
   // How long a request waits for its hedge while MayHedge is false.
-  [[nodiscard]] Duration GetMaxHedgeDelay() const { return GetHedgeDelay(2); }
+  [[nodiscard]] Duration GetMaxHedgeDelay() const;
   [[nodiscard]] bool HasHedgeBudget() const { return hedge_budget_ >= 0; }
   // True within the budget, and if the last request to `node` has failed, as a delay is then no general slowdown.
   [[nodiscard]] bool MayHedge(const Node& node);

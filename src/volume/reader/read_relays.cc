@@ -27,8 +27,12 @@ class ReadRelays::RelayedNode final : public Network {
   RpcClient client_;
 };
 
-ReadRelays::ReadRelays(Network& network, std::vector<EventLoop*> loops, Duration silence_timeout)
-    : network_(network), loops_(std::move(loops)), silence_timeout_(silence_timeout), queued_calls_(loops_.size()) {}
+ReadRelays::ReadRelays(Network& network, const Topology& topology, Duration silence_timeout)
+    : network_(network),
+      topology_(topology),
+      loops_(topology.GetCallLoops()),
+      silence_timeout_(silence_timeout),
+      queued_calls_(loops_.size()) {}
 
 ReadRelays::~ReadRelays() = default;
 
@@ -36,7 +40,10 @@ void ReadRelays::QueueCall(const Node& node, const google::protobuf::MessageLite
                            RpcClient::Callback callback) {
   RecordProbe("volume.relayed_read");
   const size_t loop_index = node.relay_group_index % loops_.size();
-  while (groups_.size() <= node.relay_group_index) groups_.emplace_back(network_, silence_timeout_);
+  while (groups_.size() <= node.relay_group_index) {
+    groups_.emplace_back(network_, silence_timeout_,
+                         std::bind_front(&Topology::FindPreferredRelay, &topology_, groups_.size(), kReadRelay));
+  }
   if (nodes_.size() <= node.index) nodes_.resize(node.index + 1);
   std::unique_ptr<RelayedNode>& relayed_node = nodes_[node.index];
   if (relayed_node == nullptr) {

@@ -15,7 +15,7 @@ namespace hexad::volume {
 // which replies must not delay. For one fiber, and never destroyed.
 class ReadRelays {
  public:
-  ReadRelays(Network& network, std::vector<EventLoop*> loops, Duration silence_timeout);
+  ReadRelays(Network& network, const Topology& topology, Duration silence_timeout);
   ~ReadRelays();
 
   // As RpcClient::StartCall, once SendCalls has run. `request` must live until `callback` runs. A call fails with
@@ -34,6 +34,7 @@ class ReadRelays {
   };
 
   Network& network_;
+  const Topology& topology_;
   const std::vector<EventLoop*> loops_;
   const Duration silence_timeout_;
   // By Node::relay_group_index.

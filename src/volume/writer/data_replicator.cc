@@ -52,8 +52,11 @@ void DataReplicator::AddDestinations(std::span<const RoutePointer> routes) {
 
   // The groups are complete before any new stream runs.
   for (const Node* node : new_nodes) {
-    while (node->relay_group_index >= relay_groups_.size())
-      relay_groups_.emplace_back(context_.state.environment.GetNetwork(), options.silence_timeout);
+    while (node->relay_group_index >= relay_groups_.size()) {
+      relay_groups_.emplace_back(
+          context_.state.environment.GetNetwork(), options.silence_timeout,
+          std::bind_front(&Topology::FindPreferredRelay, &context_.state.topology, relay_groups_.size(), kAppendRelay));
+    }
     node->loop.Post([node, &group = relay_groups_[node->relay_group_index]] { group.AddNode(*node); });
   }
   relayed_lsns_.resize(relay_groups_.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,8 +15,9 @@ namespace hexad::volume {
 // Use it on the nodes' loop.
 class RelayGroup {
  public:
-  // A relay that is silent for a fraction of `silence_timeout` is replaced.
-  RelayGroup(Network& network, Duration silence_timeout);
+  // A relay that is silent for a fraction of `silence_timeout` is replaced. The first relay is the result of
+  // `find_preferred_relay`, unless that or its result is null.
+  RelayGroup(Network& network, Duration silence_timeout, std::function<const Node*()> find_preferred_relay = nullptr);
 
   void AddNode(const Node& node) { nodes_.push_back(&node); }
   // Thread-safe.
@@ -29,13 +31,16 @@ class RelayGroup {
 
  private:
   [[nodiscard]] bool HasRelay() const { return client_ != nullptr && client_->GetStatus().ok(); }
+  const Node& ChooseNextRelay();
   void ConnectToNextRelay();
 
   Network& network_;
   const Duration timeout_;
   std::vector<const Node*> nodes_;
   std::atomic<bool> is_enabled_ = false;
-  size_t attempt_count_ = 0;
+  // Null once it has been called.
+  std::function<const Node*()> find_preferred_relay_;
+  const Node* previous_relay_ = nullptr;
   std::shared_ptr<RelayClient> client_;
   std::string relay_name_;
   bool is_connecting_ = false;

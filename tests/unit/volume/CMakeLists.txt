@@ -3,6 +3,7 @@ hexad_add_test(volume_test
     failover/tail_analysis_test.cc
     reader/batch_reader_test.cc
     reader/slow_nodes_test.cc
+    relay_assignment_test.cc
     replica/forwarding_tree_test.cc
     replica/redo_backlog_test.cc
     tail_index_test.cc
