@@ -61,6 +61,8 @@ def test_running_etcd_members_found_the_new_etcd(create_cluster):
     cluster.wipe_processes(*members[:-1])
     processes = [subprocess.Popen([cluster.binary, "etcd", "--dir", cluster.directory / name]) for name in members[:-1]]
     try:
+        remedy = "Put their disks back, or run `hexad metadata rebuild`"
+        cluster.wait_for_status(lambda status: remedy in status["wait"], "the status names the rebuild")
         wait_for_rebuild_error(cluster, f"still have data: {members[-1]}.")
         cluster.kill_processes(members[-1])
         assert "The volume is open again" in cluster.run_command("metadata", "rebuild", "--timeout", 120).stdout

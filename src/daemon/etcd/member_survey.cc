@@ -86,16 +86,19 @@ std::string DescribeMemberWait(const ClusterConfig& config, MemberStates states,
                                const std::function<bool(const std::string&)>& is_site_down) {
   const EtcdTopology topology = GetEtcdTopology(config);
   const SurveyCounts counts = CountSurvey(topology, states);
-  if (std::ranges::any_of(states, &State::has_leader) || counts.IsReadQuorum() ||
-      std::ranges::count(states, State::WAITING, &State::phase) == 0) {
-    return "";
-  }
-  if (counts.lost_count + topology.GetMajority() > topology.member_count) {
+  if (std::ranges::any_of(states, &State::has_leader) || counts.IsReadQuorum()) return "";
+  const bool is_any_waiting = std::ranges::count(states, State::WAITING, &State::phase) > 0;
+  // The members of a new cluster are LOST too, until they found it.
+  const bool is_founded = is_any_waiting || std::ranges::any_of(states, [](const State& state) {
+                            return state.last_entry_term() > kFoundingTerm;
+                          });
+  if (is_founded && counts.lost_count + topology.GetMajority() > topology.member_count) {
     return fmt::format(
         "{} of {} etcd members have lost their data, and the others are no majority. Put their disks back, or run "
         "`hexad metadata rebuild`",
         counts.lost_count, topology.member_count);
   }
+  if (!is_any_waiting) return "";
   std::vector<std::string> names;
   const ProcessList awaited_members = ListAwaitedMembers(config, states);
   for (const ProcessConfig* member : awaited_members) names.push_back(member->name);

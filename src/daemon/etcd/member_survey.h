@@ -12,6 +12,9 @@
 
 namespace hexad {
 
+// Every founder's log starts with entries of this term, and a first leader has a later one.
+inline constexpr uint64_t kFoundingTerm = 1;
+
 // On a member's `port`. The body of a request is an EtcdMemberState, of which only `declared_lost`, `padding` and
 // `founding_token` are used. The reply is the member's EtcdMemberState.
 inline constexpr std::string_view kMemberStatePath = "/hexad/member_state";

@@ -57,8 +57,6 @@ constexpr std::chrono::seconds kExitTimeout = 60s;
 constexpr size_t kStackBytes = size_t{1} << 20;
 // Beyond this the cause is lasting, and the process reports it by exiting.
 constexpr int kMaxJoinAttemptCount = 8;
-// Every founder's log starts with entries of this term, and a first leader has a later one.
-constexpr uint64_t kFoundingTerm = 1;
 
 Path CreateDataDirectory(const ProcessDirectory& directory, const ProcessConfig& member) {
   const Path data_directory = directory.GetDataDirectory(member);
