@@ -225,9 +225,10 @@ void InitializeCluster(const ClusterDirectory& cluster, const RestoreRequest& re
              kInitialUserName);
 }
 
-// Why `report` is meaningless: it lists each process with a certificate error as down. Usually empty.
+// Why `report` is meaningless: it lists each process with a certificate or version error as down. Usually empty.
 std::string DescribeUnknownState(const ClusterClient& client, const StatusReport& report) {
   std::string cause = client.DescribeAccessDenial();
+  if (cause.empty()) cause = client.DescribeVersionErrors();
   const auto is_down = [](const pb::ServerStatus& server) { return server.role() == pb::ServerStatus::DOWN; };
   if (cause.empty() && !report.cluster && std::ranges::all_of(report.servers, is_down) &&
       report.running_etcd_members.empty() && report.etcd_wait.empty() &&
@@ -260,6 +261,7 @@ void AddStatusCommand(CLI::App& app) {
     const std::chrono::seconds timeout(options->wait_seconds);
     const auto check_access = [&client] {
       if (const std::string denial = client.DescribeAccessDenial(); !denial.empty()) throw CommandError("{}", denial);
+      if (const std::string errors = client.DescribeVersionErrors(); !errors.empty()) throw CommandError("{}", errors);
     };
     const std::string problem =
         timeout > 0s ? WaitUntilHealthy(client, GetTime(), GetTime() + timeout, check_access) : "";

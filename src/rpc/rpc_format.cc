@@ -8,6 +8,8 @@ namespace hexad {
 namespace {
 
 constexpr std::string_view kGreetingPrefix = "hexad";
+// Other releases send and recognize it too.
+constexpr std::string_view kVersionErrorPrefix = "protocol version";
 
 }  // namespace
 
@@ -24,10 +26,14 @@ absl::Status CheckGreeting(std::string_view payload) {
     return absl::InvalidArgumentError("the first frame is not a Hexad greeting");
   }
   if (version != kFormatVersion) {
-    return MakeError(absl::StatusCode::kUnimplemented, "protocol version {} is not supported: this process speaks {}",
-                     version, kFormatVersion);
+    return MakeError(absl::StatusCode::kUnimplemented, "{} {} is not supported: this process speaks {}",
+                     kVersionErrorPrefix, version, kFormatVersion);
   }
   return absl::OkStatus();
+}
+
+bool IsVersionMismatch(const absl::Status& status) {
+  return absl::IsUnimplemented(status) && GetMessage(status).starts_with(kVersionErrorPrefix);
 }
 
 void QueueRequest(const RpcRequest& request, Channel& channel) {

@@ -27,6 +27,8 @@ struct RpcReply {
 
 void QueueGreeting(Channel& channel);
 absl::Status CheckGreeting(std::string_view payload);
+// Whether `status` is a peer's refusal of this process's kFormatVersion.
+bool IsVersionMismatch(const absl::Status& status);
 
 void QueueRequest(const RpcRequest& request, Channel& channel);
 absl::StatusOr<RpcRequest> ParseRequest(std::string_view payload);

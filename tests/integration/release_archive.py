@@ -1,7 +1,7 @@
 """Archives of a cluster's disks, as earlier builds wrote them. test_upgrade.py opens each with the current build.
 
-0.1.0.tar.xz was written by commit 117c616, 0.2.0.tar.xz by 6d5c0c9, and 0.2.1.tar.xz by 9943ee9. Never write an
-archive again. To add that of a release:
+0.1.0.tar.xz was written by commit 117c616, 0.2.0.tar.xz by 6d5c0c9, 0.2.1.tar.xz by 9943ee9, and 0.3.0.tar.xz by
+09a20cf6. Never write an archive again. To add that of a release:
 
     HEXAD_BINARY=PATH /usr/bin/python3 tests/integration/release_archive.py tests/integration/releases/VERSION.tar.xz
 
@@ -21,6 +21,9 @@ from harness import Cluster, run_hexad, wait_until
 PASSWORD = "release-archive"
 SECOND_USER = "auditor"
 SECOND_PASSWORD = "second-user-password"
+RESTRICTED_USER = "payments"
+LOG_NODES = [f"log-{site}{number}" for site in "abc" for number in "123"]
+DELTA_FILES = "storage-*/data/delta-*"
 RESULTS_FILE = "results.json"
 # etcd keeps the nodes' former addresses until they register again, so this is an address that no other cluster has.
 ARCHIVED_HOST = "127.1.0.1"
@@ -33,7 +36,29 @@ CREATE INDEX typed_day ON typed (day, amount);
 CREATE TABLE composite (region text, number bigint, value text, PRIMARY KEY (region, number));
 CREATE TABLE keyless (value int)
 """
+# Only archives of format version 3 have these objects.
+FORMAT_3_SCHEMA = f"""
+CREATE SCHEMA billing;
+CREATE TYPE billing.state AS ENUM ('open', 'paid');
+CREATE SEQUENCE billing.ticket START 500 INCREMENT 5;
+CREATE TABLE billing.customers (id serial PRIMARY KEY, email text, obsolete int, tags text[], profile jsonb);
+CREATE UNIQUE INDEX customers_email ON billing.customers (lower(email)) WHERE email IS NOT NULL;
+CREATE TABLE billing.invoices (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, customer_id int REFERENCES billing.customers ON DELETE CASCADE,
+    state billing.state DEFAULT 'open', ticket bigint DEFAULT nextval('billing.ticket'), term interval, rate float8);
+INSERT INTO billing.customers (email, obsolete, tags, profile)
+    VALUES ('Ann@example.org', 1, '{{a,NULL}}', '{{"level": 2}}'), (NULL, 2, '{{}}', '[]');
+INSERT INTO billing.invoices (customer_id, term, rate) VALUES (1, '1 month 2 days', 0.1), (2, '-3 hours', '-0');
+ALTER TABLE billing.customers DROP COLUMN obsolete, ADD COLUMN opens time DEFAULT '08:30';
+CREATE ROLE poster;
+GRANT USAGE ON SCHEMA billing TO poster;
+GRANT USAGE ON SEQUENCE billing.ticket TO poster;
+GRANT INSERT ON billing.invoices TO poster;
+GRANT poster TO {RESTRICTED_USER}
+"""
 QUERIES = [
+    "SELECT * FROM billing.customers ORDER BY id",
+    "SELECT * FROM billing.invoices ORDER BY id",
     "SELECT * FROM typed ORDER BY id",
     "SELECT * FROM composite ORDER BY region, number",
     "SELECT * FROM keyless ORDER BY value",
@@ -86,12 +111,14 @@ def format_cluster_file() -> str:
         "session_thread_count = 2\nnetwork_thread_count = 1",
     ]
     port = 7500
-    for kind, names in (("server", ["a1", "b1"]), ("storage", [site + number for site in "abc" for number in "1234"])):
-        for name in names:
-            client_port = f"\nclient_port = {port + 2}" if kind == "server" else ""
-            tables.append(f'[[{kind}]]\nname = "{kind}-{name}"\nsite = "{name[0]}"\n'
-                          f"port = {port}\nmetrics_port = {port + 1}{client_port}")
-            port += 3
+    data_nodes = [f"storage-{site}{number}" for site in "abc" for number in "123"]
+    for name in ["server-a1", "server-b1", *data_nodes, *LOG_NODES]:
+        kind = "server" if name.startswith("server") else "storage"
+        role = "log" if name in LOG_NODES else "data"
+        last_key = f"client_port = {port + 2}" if kind == "server" else f'role = "{role}"'
+        tables.append(f'[[{kind}]]\nname = "{name}"\nsite = "{name[-2]}"\n'
+                      f"port = {port}\nmetrics_port = {port + 1}\n{last_key}")
+        port += 3
     return "\n\n".join(tables) + "\n"
 
 
@@ -123,29 +150,38 @@ def restart_storage(cluster: Cluster, max_redo_age: str) -> None:
 
 
 def write_cluster_data(cluster: Cluster) -> None:
-    """Leaves page files, redo that is only in the WAL, a second user, a failover, a lagging site and log-only
-    voters. Every process but one storage node is killed."""
+    """Leaves page files, delta files, redo that is only in the WAL, more users, a failover, a log segment and a
+    lagging site. Every process but one storage node is killed."""
     cluster.bring_up()
     cluster.run_command("user", "password", "hexad", "--password-stdin", input_text=PASSWORD)
     cluster.run_command("user", "create", SECOND_USER, "--read-only", "--password-stdin", input_text=SECOND_PASSWORD)
+    cluster.run_command("user", "create", RESTRICTED_USER, "--restricted", "--password-stdin", input_text=PASSWORD)
     restart_storage(cluster, "1s")
     cluster.open_connection().execute(SCHEMA)
+    cluster.open_connection().execute(FORMAT_3_SCHEMA)
     write_rows(cluster, 1000)
     cluster.wait_until_materialized()
     wait_until(lambda: list(cluster.directory.glob("storage-*/data/pages-*")), "there are page files")
 
-    restart_storage(cluster, "1h")
+    # Redo that a snapshot holds goes to delta files.
+    snapshot = cluster.open_connection()
+    snapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM keyless")
     write_rows(cluster, 2000)
+    wait_until(lambda: len({path.parent for path in cluster.directory.glob(DELTA_FILES)}) >= 6, "there are delta files")
+    cluster.kill_processes("all")
+
+    restart_storage(cluster, "1h")
+    cluster.wait_for_status(lambda status: status["log_segment"]["is_in_use"], "commits use the log segment")
     first_writer = cluster.wait_for_writer()
     cluster.kill_processes(first_writer)
     cluster.wait_for_writer(excluded_name=first_writer)
     cluster.start_processes(first_writer)
     cluster.kill_processes("site-c")
-    cluster.wait_for_status(lambda status: status["log_only_copy_count"] > 0, "there are log-only voters")
     write_rows(cluster, 3000)
     (cluster.directory / RESULTS_FILE).write_text(json.dumps(read_results(cluster, None, QUERIES)))
     cluster.stop_processes("storage-a1")
     cluster.kill_processes("all")
+    assert list(cluster.directory.glob(DELTA_FILES)), "the nodes have materialized their delta files"
 
 
 def create_archive(archive: Path) -> None:

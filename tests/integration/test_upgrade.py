@@ -1,18 +1,25 @@
 """The current build opens the cluster file, the storage nodes' disks and the etcd state of earlier builds."""
 
+import contextlib
 import hashlib
 import re
+import socketserver
+import ssl
 import subprocess
+import threading
+import tomllib
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import Cluster, run_hexad, wait_until
-from release_archive import SECOND_USER, extract_archive, get_second_password, read_results, write_rows
+from release_archive import (DELTA_FILES, PASSWORD, RESTRICTED_USER, SECOND_USER, extract_archive, get_second_password,
+                             read_results, write_rows)
 
 ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
 UNREADABLE_DATA_PATTERN = re.compile(r"discarding the data directory|has failed|is damaged|disk read failed")
+VERSION_ERROR = "protocol version 3 is not supported: this process speaks 2"
 
 
 @pytest.fixture
@@ -36,11 +43,32 @@ def alter_archived_table(connection):
     connection.execute("ALTER TABLE typed RENAME COLUMN balance TO amount")
 
 
+def check_format_3_objects(cluster):
+    """Sequences, privileges, a foreign key, an expression index and the log segment are still in effect."""
+    assert cluster.get_status()["log_segment"]["is_in_use"]
+    with cluster.open_connection(user=RESTRICTED_USER, password=PASSWORD) as connection:
+        connection.execute("INSERT INTO billing.invoices (customer_id, state) VALUES (1, 'paid')")
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute("INSERT INTO billing.invoices (customer_id) VALUES (99)")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SELECT id FROM billing.invoices")
+    with cluster.open_connection() as connection:
+        query = "SELECT id > 2, ticket > 505 FROM billing.invoices WHERE state = 'paid'"
+        assert connection.execute(query).fetchall() == [(True, True)]
+        assert connection.execute("INSERT INTO billing.customers DEFAULT VALUES RETURNING id > 2").fetchone() == (True,)
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO billing.customers (email) VALUES ('ANN@example.org')")
+        connection.execute("DELETE FROM billing.customers WHERE id = 1")
+        assert connection.execute("SELECT id FROM billing.invoices").fetchall() == [(2,)]
+
+
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name.removesuffix(".tar.xz"))
 def test_data_of_earlier_build_opens(stopped_cluster, archive):
     cluster = stopped_cluster
     expected_results = extract_archive(archive, cluster.directory)
     queries = list(expected_results)
+    has_format_3 = not archive.name.startswith(("0.1.", "0.2."))
+    assert any(cluster.directory.glob(DELTA_FILES)) == has_format_3
     cluster.bring_up()
     cluster.verify_copies()
     for server in cluster.list_names("server"):
@@ -50,6 +78,9 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
     for node in cluster.list_names("storage"):
         assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 3
         assert "its copies are unverified" in cluster.read_log(node)
+
+    if has_format_3:
+        check_format_3_objects(cluster)
 
     password = get_second_password(archive)
     with cluster.open_connection(user=SECOND_USER, password=password, target_session_attrs="any") as connection:
@@ -93,6 +124,37 @@ def test_declaring_a_node_lost_waits_for_the_format_upgrade(stopped_cluster):
         assert "format version 1" in process.stderr.readline()
         cluster.start_processes("controller")
         assert process.wait() == 0, process.stderr.read()
+
+
+class EarlierReleaseHandler(socketserver.BaseRequestHandler):
+    """Refuses a connection's greeting, as release 0.2.1 does."""
+
+    def handle(self):
+        call_id, unimplemented_code = 0, 12
+        reply = bytes([call_id, unimplemented_code]) + VERSION_ERROR.encode()
+        with contextlib.suppress(OSError), self.server.tls_context.wrap_socket(self.request, server_side=True) as peer:
+            peer.sendall(len(reply).to_bytes(4, "little") + reply)
+            while peer.recv(4096):
+                pass
+
+
+@pytest.mark.parametrize("arguments", [["status"], ["status", "--wait", "300"], ["verify"]], ids=" ".join)
+def test_commands_name_a_server_of_another_release(stopped_cluster, arguments):
+    """Installing a package restarts nothing, so the new command can meet the old processes."""
+    cluster = stopped_cluster
+    extract_archive(ARCHIVES[0], cluster.directory)
+    config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+    address = (config["defaults"]["server"]["host"], config["server"][0]["port"])
+    with socketserver.ThreadingTCPServer(address, EarlierReleaseHandler) as server:
+        server.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        server.tls_context.load_cert_chain(cluster.directory / "server-a1/credentials.pem")
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            result = cluster.run_command(*arguments, check=False)
+        finally:
+            server.shutdown()
+    assert result.returncode == 1 and not result.stdout, result
+    assert f'another release than this command: server-a1. server-a1 replies "{VERSION_ERROR}"' in result.stderr
 
 
 def damage_first_wal_groups(cluster):

@@ -11,6 +11,7 @@
 #include "daemon/etcd/member_records.h"
 #include "daemon/etcd/member_survey.h"
 #include "protocol/storage.pb.h"
+#include "rpc/rpc_format.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
@@ -31,6 +32,23 @@ bool IsAuthoritative(const pb::ClusterStatus& status) {
 auto RankStatus(const pb::ClusterStatus& status) {
   const auto live_node_count = std::ranges::count(status.nodes(), "up", &pb::ClusterStatus::Node::state);
   return std::tuple(!status.is_stale(), status.etcd_error().empty(), IsAuthoritative(status), live_node_count);
+}
+
+struct ProcessErrors {
+  std::vector<std::string> names;
+  absl::Status first_error;
+};
+
+ProcessErrors CollectProcessErrors(const ClusterConfig& config,
+                                   const std::map<std::string, absl::Status>& errors_by_address) {
+  ProcessErrors errors;
+  for (const ProcessConfig& process : config.processes) {
+    const auto entry = errors_by_address.find(process.GetAddress());
+    if (entry == errors_by_address.end()) continue;
+    errors.names.push_back(process.name);
+    errors.first_error.Update(entry->second);
+  }
+  return errors;
 }
 
 }  // namespace
@@ -74,6 +92,7 @@ pb::ServerStatus ClusterClient::FetchWriterStatus() {
     statuses = FetchServerStatuses();
     if (FindWriter(statuses) != nullptr) return "";
     if (const std::string denial = DescribeAccessDenial(); !denial.empty()) throw CommandError("{}", denial);
+    if (const std::string errors = DescribeVersionErrors(); !errors.empty()) throw CommandError("{}", errors);
     const std::string errors = DescribeCertificateErrors();
     return errors.empty() ? "no server is the writer; see `hexad status`" : "cannot find the writer: " + errors;
   });
@@ -201,6 +220,11 @@ void ClusterClient::RecordRequestStatus(const std::string& address, const absl::
   } else {
     certificate_errors_.erase(address);
   }
+  if (IsVersionMismatch(status)) {
+    version_errors_[address] = status;
+  } else {
+    version_errors_.erase(address);
+  }
 }
 
 std::string ClusterClient::DescribeAccessDenial() const {
@@ -214,19 +238,21 @@ std::string ClusterClient::DescribeAccessDenial() const {
 }
 
 std::string ClusterClient::DescribeCertificateErrors() const {
-  std::vector<std::string> names;
-  absl::Status first_error;
-  for (const ProcessConfig& process : config_.processes) {
-    const auto entry = certificate_errors_.find(process.GetAddress());
-    if (entry == certificate_errors_.end()) continue;
-    names.push_back(process.name);
-    first_error.Update(entry->second);
-  }
+  const auto [names, first_error] = CollectProcessErrors(config_, certificate_errors_);
   if (names.empty()) return "";
   return fmt::format(
       "certificate verification fails with {}: {}. Check the clocks, and copy each current credentials.pem to its "
       "host. `hexad certificates renew` issues new ones",
       fmt::join(names, ", "), GetMessage(first_error));
+}
+
+std::string ClusterClient::DescribeVersionErrors() const {
+  const auto [names, first_error] = CollectProcessErrors(config_, version_errors_);
+  if (names.empty()) return "";
+  return fmt::format(
+      "these processes run another release than this command: {}. {} replies {:?}. Use the `hexad` of that release, "
+      "or follow the upgrade steps in CHANGELOG.md",
+      fmt::join(names, ", "), names.front(), GetMessage(first_error));
 }
 
 int64_t ReadIssueTime(const Path& credentials_file) {

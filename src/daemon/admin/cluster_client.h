@@ -69,12 +69,14 @@ class ClusterClient {
   // predecessor, and end once the environment has reloaded `file`. Does not suspend.
   void SetInitialCredentials(const Path& file, int64_t issue_unix_seconds);
 
-  // These two use the last status request to each server, controller, etcd member and probed node, and do not suspend.
+  // These use the last status request to each server, controller, etcd member and probed node, and do not suspend.
 
   // Why a process has denied it, as for a revoked certificate, and the remedy. Empty if none has.
   [[nodiscard]] std::string DescribeAccessDenial() const;
   // The processes with which certificate verification failed, one error, and the remedy. Empty if there are none.
   [[nodiscard]] std::string DescribeCertificateErrors() const;
+  // The processes that have another format version, one's reply, and the remedy. Empty if there are none.
+  [[nodiscard]] std::string DescribeVersionErrors() const;
 
  private:
   void RecordRequestStatus(const std::string& address, const absl::Status& status);
@@ -88,6 +90,7 @@ class ClusterClient {
   int64_t initial_issue_unix_seconds_ = 0;
   // By address.
   std::map<std::string, absl::Status> certificate_errors_;
+  std::map<std::string, absl::Status> version_errors_;
 };
 
 // Of the certificate in `credentials_file`, in Unix seconds. 0 if it has none.

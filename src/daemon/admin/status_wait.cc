@@ -71,6 +71,7 @@ class WaitDescriber {
 
   [[nodiscard]] std::string FormatStartCommand(std::string_view kind, std::string_view targets) const {
     if (report_.is_local) return fmt::format("`hexad local start {}`", targets);
+    if (targets == kind) return fmt::format("`systemctl start hexad-{0}@NAME` for each [[{0}]] table", kind);
     return fmt::format("`systemctl start hexad-{}@NAME` for {}", kind, targets);
   }
 
