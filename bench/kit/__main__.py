@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .applications import add_application_command, run_application_command
 from .breakdown import format_breakdown, load_samples
 from .bundle import create_bundle, has_proxy_command
 from .client_group import join_client_group
@@ -96,6 +97,7 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--floor-nodes", type=int, help="the floor's fan-out, a multiple of 6 (default: search)")
     measure.add_argument("--output", type=Path, help="a JSON file for all figures of every run")
     add_workload_commands(commands, layout)
+    add_application_command(commands, layout)
     return parser
 
 
@@ -122,6 +124,9 @@ def run_host_command(bundle: Path) -> None:
     arguments = create_host_parser(layout).parse_args()
     if arguments.command in ("workload", "scan"):
         run_workload_command(bundle, layout, arguments)
+        return
+    if arguments.command == "application":
+        run_application_command(bundle, layout, arguments)
         return
     if arguments.command == "breakdown":
         print(format_breakdown(layout, json.loads(arguments.results.read_text()), load_samples(arguments.samples)))

@@ -123,6 +123,7 @@ class LedgerRunner:
                                 f"dbname=postgres sslmode=require password={get_postgres_password(bundle)}")
         else:
             self.add_cluster(bundle, layout, variant)
+        self.dsn = self.command[-1].removeprefix("--dsn=")
 
     def add_cluster(self, bundle: Path, layout: Layout, variant: Variant) -> None:
         program = get_hexad_program(bundle, variant.system)
@@ -136,7 +137,8 @@ class LedgerRunner:
                              if (process.kind, process.host) == ("proxy", self.group.host)]
             if not dsn_arguments:
                 raise KitError("only a client host has a proxy; run `measure` on one, or pass --route=direct")
-        self.command.append("--dsn=" + run_program(program, "dsn", directory, *dsn_arguments).strip())
+        options = " options=-chexad.defer_locks=on" if variant.scenario.defers_locks else ""
+        self.command.append("--dsn=" + run_program(program, "dsn", directory, *dsn_arguments).strip() + options)
         if self.group.index > 0:
             return
         commands = ("server", "storage", "proxy") if variant.route == PROXY else ("server", "storage")

@@ -12,6 +12,7 @@ class Scenario:
     send_interval_us: int = 0
     is_interactive: bool = False
     is_large: bool = False
+    defers_locks: bool = False
 
     def list_bench_arguments(self) -> list[str]:
         return [f"--connections={self.connection_count}", f"--distribution={self.distribution}",
@@ -30,6 +31,8 @@ SCENARIOS = {
     "pooled": Scenario("12 pipelined connections, Zipf accounts", 12, "zipf", 128, 700),
     "interactive": Scenario("a round trip for each statement, uniform accounts", 2048, is_interactive=True),
     "hot": Scenario("a round trip for each statement, Zipf accounts", 32, "zipf", is_interactive=True),
+    "deferred": Scenario("`hot` with hexad.defer_locks", 512, "zipf", is_interactive=True, defers_locks=True),
+    "deferred-uniform": Scenario("`interactive` with hexad.defer_locks", 512, is_interactive=True, defers_locks=True),
     "lone": Scenario("one connection", 1),
     "large": Scenario("the large ledger on ordinary connections", 2048, is_large=True),
     "large-pooled": Scenario("the large ledger on 12 pipelined connections", 12, "uniform", 128, 700, is_large=True),

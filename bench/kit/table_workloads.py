@@ -61,7 +61,7 @@ class WorkloadRunner(LedgerRunner):
         super().__init__(bundle, layout, variant, options, group)
         self.arguments = arguments
         self.program = str(bundle / "bin/table_workloads")
-        self.dsn = self.read_dsn = self.command[-1].removeprefix("--dsn=")
+        self.read_dsn = self.dsn
         self.reading_servers = [process for process in self.processes if process.kind == "server"]
         if arguments.on_replica and variant.system != POSTGRES:
             if variant.route != DIRECT or not (replica := next(iter(self.reading_servers[1:]), None)):

@@ -25,6 +25,7 @@ from .outage_scenarios import measure_outages
 from .results import Result, format_table, plot_latency, write_json
 from .schema_scenarios import measure_foreign_key, measure_identity_keys, measure_online_index, measure_outbox
 from .segment_scenarios import measure_full_segment_repair, measure_segment_repair
+from .tpcc_scenario import measure_tpcc
 from .verify_scenarios import measure_verification
 
 SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
@@ -62,6 +63,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "nodes": scale_scenarios.measure_node_scaling,
     "sql": sql_scenarios.measure_sql,
     "applications": application_scenarios.measure_applications,
+    "tpcc": measure_tpcc,
     "locking": hot_row_scenarios.measure_locking_ledger,
     "deferred": hot_row_scenarios.measure_deferred_locks,
 }

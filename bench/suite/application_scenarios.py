@@ -1,56 +1,21 @@
-"""The workloads of application_workloads.py beside PostgreSQL."""
+"""The workloads of kit/application_workloads.py, table_workloads and sysbench, beside PostgreSQL."""
 
 import functools
 from collections.abc import Callable, Iterator
 
-import psycopg
 from harness import Cluster
+from kit.application_workloads import WORKLOADS, Workload
+from kit.applications import CLIENT_COUNTS, measure_application
 
 from . import table_scenarios
-from .application_workloads import (ACCOUNT_COUNT, ACCOUNTS, INITIAL_QUEUE_LENGTH, QUEUE_COUNT, VARIABLES, WORKLOADS,
-                                    Workload)
-from .context import Context, Peer, check_answer, run_program
+from .context import Context, Peer, run_program
 from .results import Result
-from .sql_scenarios import SMALL_ROW_COUNT, SqlWorkloads, parse_number, write_rows
+from .sql_scenarios import SMALL_ROW_COUNT, SqlWorkloads, write_rows
 
-CLIENT_COUNTS = (8, 32, QUEUE_COUNT)
-LOGINS_PER_S = 200
 TABLE_GROUP_COUNT = 20_000
 
 # Transactions/s, by client count.
 Rates = dict[int, float]
-
-
-def load_tables(connection: psycopg.Connection[tuple[int, ...]], workload: Workload) -> None:
-    connection.execute(f"DROP TABLE IF EXISTS accounts, entries, jobs; {ACCOUNTS}; {workload.schema};"
-                       "CREATE TABLE jobs (queue int, position bigint, PRIMARY KEY (queue, position))")
-    with connection.cursor().copy("COPY accounts FROM STDIN") as copy:
-        copy.write("".join(f"{account}\t0\t0\n" for account in range(1, ACCOUNT_COUNT + 1)))
-    with connection.cursor().copy("COPY jobs FROM STDIN") as copy:
-        copy.write("".join(f"{queue}\t{position}\n"
-                           for queue in range(QUEUE_COUNT) for position in range(INITIAL_QUEUE_LENGTH)))
-
-
-def run_pgbench(context: Context, dsn: str, workload: Workload, client_count: int) -> float:
-    """Returns transactions/s."""
-    # pgbench's time includes the logins, although its rate does not.
-    duration_s = context.duration_s + client_count // LOGINS_PER_S
-    arguments = []
-    for weight, script in ((999, workload.script), (1, workload.background_script)):
-        if script:
-            (path := context.data_directory / f"script_{weight}.sql").write_text(VARIABLES + script + "\n")
-            arguments.append(f"--file={path}@{weight}")
-    with psycopg.connect(dsn, autocommit=True) as connection:
-        load_tables(connection, workload)
-        output = run_program("pgbench", "--no-vacuum", "--protocol=prepared", "--max-tries=100", "--jobs=8",
-                             f"--client={client_count}", f"--time={duration_s}", *arguments, dsn)
-        [(entry_count, amount_sum)] = connection.execute("SELECT count(*), coalesce(sum(amount), 0) FROM entries")
-        [(balance_sum,)] = connection.execute("SELECT sum(balance + fees) FROM accounts")
-    check_answer("the sum of the balances", balance_sum, amount_sum)
-    # pgbench's threads update the count of each script without a lock, so only the total is exact.
-    if not workload.background_script:
-        check_answer("the entry count", entry_count, parse_number(r"actually processed: (\d+)", output))
-    return parse_number(r"tps = ([\d.]+)", output)
 
 
 def get_writer_dsn(database: Cluster | Peer) -> str:
@@ -58,7 +23,8 @@ def get_writer_dsn(database: Cluster | Peer) -> str:
 
 
 def measure_script(workload: Workload, context: Context, database: Cluster | Peer) -> Rates:
-    return {count: run_pgbench(context, get_writer_dsn(database), workload, count) for count in CLIENT_COUNTS}
+    dsn = get_writer_dsn(database)
+    return {count: measure_application(workload, dsn, count, context.duration_s) for count in CLIENT_COUNTS}
 
 
 def measure_tables(name: str, context: Context, database: Cluster | Peer) -> Rates:

@@ -20,13 +20,13 @@ class BenchmarkError(Exception):
     """A wrong answer, a failed command, or too little disk space."""
 
 
-def run_program(*arguments: object, **options: Any) -> str:
-    """Returns the standard output."""
+def run_program(*arguments: object, includes_stderr: bool = False, **options: Any) -> str:
+    """Returns the standard output, followed by the standard error with `includes_stderr`."""
     command = [str(argument) for argument in arguments]
     result = subprocess.run(command, capture_output=True, text=True, **options)
     if result.returncode != 0:
         raise BenchmarkError(f"{command[0]} exited with {result.returncode}: {(result.stdout + result.stderr)[-1500:]}")
-    return str(result.stdout)
+    return str(result.stdout + result.stderr if includes_stderr else result.stdout)
 
 
 def check_answer(description: str, actual: object, expected: object) -> None:

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -74,6 +75,9 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
 
     try:
         run_on_all_hosts("start", "--floor-file-mib=32", *SYSTEMS)
+        output = run_kit("application", "withdrawals", "--duration=1", "--repeats=1", "--connections=2",
+                         f"--address={subnet}.3", "--system=hexad", "--system=postgres")
+        assert re.findall(r"^(.*): [1-9]\d* transactions/s", output, re.MULTILINE) == ["hexad, direct", "postgres"]
         results = measure("--replica-reads", "--route=direct", *SYSTEMS)
         assert list(results) == ["hexad, direct", "floor, direct", "postgres"]
         assert all(run["row_changes_per_s"] > 0 for run in results.values())

@@ -47,7 +47,7 @@ def test_failed_scenario_is_reported_and_the_next_one_runs(tmp_path):
     assert "hot FAILED" in result.stdout and "settlement FAILED" in result.stdout
 
 
-@pytest.mark.parametrize("argument, expected", [("tpcc", "unknown scenario 'tpcc'"), ("--set=x", "TABLE.KEY=VALUE")])
+@pytest.mark.parametrize("argument, expected", [("tpch", "unknown scenario 'tpch'"), ("--set=x", "TABLE.KEY=VALUE")])
 def test_invalid_argument_is_named(tmp_path, argument, expected):
     result = run_suite(tmp_path, argument)
     assert result.returncode == 2
