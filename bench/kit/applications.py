@@ -31,9 +31,9 @@ def run_psql(psql: Path, dsn: str, script: str) -> str:
 def format_load_script(workload: Workload) -> str:
     accounts = "".join(f"{account}\t0\t0\n" for account in range(1, ACCOUNT_COUNT + 1))
     jobs = "".join(f"{queue}\t{position}\n" for queue in range(QUEUE_COUNT) for position in range(INITIAL_QUEUE_LENGTH))
-    return (f"DROP TABLE IF EXISTS accounts, entries, jobs; {ACCOUNTS}; {workload.schema};"
+    return (f"DROP TABLE IF EXISTS wallets, postings, jobs; {ACCOUNTS}; {workload.schema};"
             "CREATE TABLE jobs (queue int, position bigint, PRIMARY KEY (queue, position));\n"
-            f"COPY accounts FROM STDIN;\n{accounts}\\.\nCOPY jobs FROM STDIN;\n{jobs}\\.\n")
+            f"COPY wallets FROM STDIN;\n{accounts}\\.\nCOPY jobs FROM STDIN;\n{jobs}\\.\n")
 
 
 def measure_application(workload: Workload, dsn: str, client_count: int, duration_s: int,
@@ -51,8 +51,8 @@ def measure_application(workload: Workload, dsn: str, client_count: int, duratio
         output = run_program(program_directory / "pgbench", "--no-vacuum", "--protocol=prepared", "--max-tries=100",
                              "--jobs=8", f"--client={client_count}",
                              f"--time={duration_s + client_count // LOGINS_PER_S}", *arguments, dsn)
-    entry_count, amount_sum, balance_sum = run_psql(psql, dsn, """SELECT count(*) FROM entries;
-        SELECT coalesce(sum(amount), 0) FROM entries; SELECT sum(balance + fees) FROM accounts""").split()
+    entry_count, amount_sum, balance_sum = run_psql(psql, dsn, """SELECT count(*) FROM postings;
+        SELECT coalesce(sum(amount), 0) FROM postings; SELECT sum(balance + fees) FROM wallets""").split()
     if balance_sum != amount_sum:
         raise KitError(f"wrong answer: the sum of the balances is {balance_sum}, expected {amount_sum}")
     # pgbench's threads update the count of each script without a lock, so only the total is exact.
@@ -63,8 +63,7 @@ def measure_application(workload: Workload, dsn: str, client_count: int, duratio
 
 
 def add_application_command(commands: "argparse._SubParsersAction[argparse.ArgumentParser]", layout: Layout) -> None:
-    command = commands.add_parser("application", help="run a ledger with a round trip for each statement; "
-                                  "replaces the tables of `measure`")
+    command = commands.add_parser("application", help="run a ledger with a round trip for each statement")
     command.add_argument("name", choices=WORKLOADS)
     command.add_argument("--system", action="append", choices=[*layout.build_names, POSTGRES],
                          help=f"may be repeated (default: all but {POSTGRES})")

@@ -88,6 +88,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--pool", action="store_true", help="offer fixed rates on 12 pipelined connections instead of 512")
     add("--workload", action="append", choices=sorted({*sql_scenarios.WORKLOADS, *application_scenarios.APPLICATIONS}),
         help="limits `sql` and `applications` to this one; repeatable")
+    add("--clients", type=int, action="append", metavar="COUNT",
+        help="replaces the client counts of `applications` and `tpcc`; repeatable")
     add("--output", type=Path, default=REPOSITORY / "build/bench", help="gets results.json, latency.png and logs/")
     add("--data", type=Path, default=Path("/var/tmp"), help="a directory on the disk to measure (default /var/tmp)")
     add("--base-port", type=int, default=21000, help="the first of 220 loopback ports (default 21000)")
@@ -163,6 +165,7 @@ def main() -> int:
             uses_peer_tls=arguments.peer_tls,
             uses_pool=arguments.pool,
             workloads=arguments.workload or [],
+            client_counts=arguments.clients or [],
             base_port=arguments.base_port,
             data_directory=Path(data_directory),
             output_directory=arguments.output,

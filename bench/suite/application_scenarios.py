@@ -24,7 +24,8 @@ def get_writer_dsn(database: Cluster | Peer) -> str:
 
 def measure_script(workload: Workload, context: Context, database: Cluster | Peer) -> Rates:
     dsn = get_writer_dsn(database)
-    return {count: measure_application(workload, dsn, count, context.duration_s) for count in CLIENT_COUNTS}
+    return {count: measure_application(workload, dsn, count, context.duration_s)
+            for count in context.client_counts or CLIENT_COUNTS}
 
 
 def measure_tables(name: str, context: Context, database: Cluster | Peer) -> Rates:
@@ -32,7 +33,7 @@ def measure_tables(name: str, context: Context, database: Cluster | Peer) -> Rat
     run_program(table_scenarios.PROGRAM, "load", name, f"--dsn={database.dsn}", f"--groups={group_count}")
     return {count: table_scenarios.run_workload(context, database, database.dsn, name, name, "--interactive",
                                                 f"--connections={count}").figures["transactions_per_s"]
-            for count in CLIENT_COUNTS[1:]}
+            for count in context.client_counts or CLIENT_COUNTS[1:]}
 
 
 def measure_sysbench(context: Context, database: Cluster | Peer) -> Rates:
@@ -40,7 +41,8 @@ def measure_sysbench(context: Context, database: Cluster | Peer) -> Rates:
     write_rows(path := context.data_directory / "rows.tsv", workloads.row_count)
     with workloads.connection:
         workloads.load_table(path)
-        return {count: workloads.run_sysbench("oltp_read_write", count)[1] for count in CLIENT_COUNTS[1:]}
+        return {count: workloads.run_sysbench("oltp_read_write", count)[1]
+                for count in context.client_counts or CLIENT_COUNTS[1:]}
 
 
 APPLICATIONS: dict[str, Callable[[Context, Cluster | Peer], Rates]] = {

@@ -61,6 +61,7 @@ class Context:
     uses_peer_tls: bool
     uses_pool: bool
     workloads: list[str]
+    client_counts: list[int]
     base_port: int
     data_directory: Path
     output_directory: Path

@@ -66,7 +66,7 @@ def measure_rates(context: Context, database: Cluster | Peer) -> Rates:
     dsn, warehouse_count = get_writer_dsn(database), context.scale_count(WAREHOUSE_COUNT)
     load_tables(dsn, warehouse_count)
     rates = {count: run_transactions(context.data_directory, dsn, warehouse_count, count, context.duration_s)
-             for count in CLIENT_COUNTS}
+             for count in context.client_counts or CLIENT_COUNTS}
     check_consistency(dsn)
     return rates
 

@@ -40,6 +40,13 @@ def test_scenario_reports_verified_figures(tmp_path):
     assert (tmp_path / "latency.png").read_bytes().startswith(b"\x89PNG")
 
 
+def test_tpcc_runs_and_is_consistent(tmp_path):
+    result = run_suite(tmp_path, "tpcc", "--no-peer", "--duration=1", "--clients=4")
+    assert result.returncode == 0, result.stderr
+    figures = json.loads((tmp_path / "results.json").read_text())["scenarios"]["tpcc"][0]["figures"]
+    assert list(figures["transactions_per_s"]) == ["4"]
+
+
 def test_failed_scenario_is_reported_and_the_next_one_runs(tmp_path):
     with socket.create_server(("127.0.0.1", BASE_PORT)):
         result = run_suite(tmp_path, "hot", "settlement")
