@@ -15,6 +15,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A catalog with ids, and changes that rewrite no rows](decisions/catalog.md)
 - [Reading one cell instead of a leaf](decisions/cell_reads.md)
 - [A lower bound for recovery, and consent to a loss](decisions/commit_lsn_in_etcd.md)
+- [A profile-guided build](decisions/profile_guided_build.md)
 - [The commit path](decisions/commit_path.md)
 - [The engine's cost for each row change](decisions/batch_descents.md)
 - [What the fixes of 0.2.1 cost](decisions/cost_of_fixes.md)

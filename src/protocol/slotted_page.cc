@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 namespace hexad {
 namespace {
@@ -51,8 +52,9 @@ void StoreHeader(Page& page, const Header& header) {
 }
 void StoreSlot(Page& page, size_t index, Slot slot) { std::memcpy(GetSlotAddress(page, index), &slot, sizeof(slot)); }
 
-// Rewrites the heap in slot order, without dead bytes.
-bool CompactHeap(Page& page) {
+// Rewrites the heap in slot order, without dead bytes. Inlined, its buffer would move the caller's other variables to a
+// part of the fiber's stack that is not in the processor's cache.
+[[gnu::noinline]] bool CompactHeap(Page& page) {
   if (!IsWellFormedSlottedPage(page)) return false;
   Header header = LoadHeader(page);
   std::array<char, kPagePayloadBytes> heap;
@@ -79,6 +81,20 @@ bool ReserveContiguousBytes(Page& page, size_t size) {
 bool AddDeadBytes(Header& header, size_t size) {
   if (header.dead_bytes + size > header.heap_bytes) return false;
   header.dead_bytes += size;
+  return true;
+}
+
+void ConcatenateParts(std::span<const std::string_view> parts, char* output) {
+  for (const std::string_view part : parts) output = std::copy(part.begin(), part.end(), output);
+}
+
+// Sets the empty cell `index` to `parts`, which may be dead bytes of the heap. Not inlined, like CompactHeap.
+[[gnu::noinline]] bool CompactAndFillCell(Page& page, size_t index, std::span<const std::string_view> parts,
+                                          size_t size) {
+  std::array<char, kSlottedCapacityBytes> cell;
+  ConcatenateParts(parts, cell.data());
+  if (!ReserveContiguousBytes(page, size)) return false;
+  FillCell(page, index, {cell.data(), size});
   return true;
 }
 
@@ -157,14 +173,11 @@ bool SpliceCell(Page& page, size_t index, size_t offset, size_t removed_bytes, s
   }
 
   if (new_size > kSlottedCapacityBytes || !AddDeadBytes(header, slot.size)) return false;
-  std::array<char, kSlottedCapacityBytes> new_cell;
-  char* end = std::copy_n(cell, offset, new_cell.data());
-  end = std::copy(bytes.begin(), bytes.end(), end);
-  std::copy_n(cell + offset + removed_bytes, suffix_bytes, end);
+  const std::array<std::string_view, 3> parts{{{cell, offset}, bytes, {cell + offset + removed_bytes, suffix_bytes}}};
   StoreSlot(page, index, kEmptySlot);
   StoreHeader(page, header);
-  if (!ReserveContiguousBytes(page, new_size)) return false;
-  FillCell(page, index, {new_cell.data(), new_size});
+  if (header.GetContiguousBytes() < new_size) return CompactAndFillCell(page, index, parts, new_size);
+  ConcatenateParts(parts, AllocateCell(page, index, new_size));
   return true;
 }
 

@@ -23,6 +23,7 @@ class MemoryDatabase {
   void StartVolume(engine::Role role = engine::Role::kWriter);
 
   volume::MemoryStorage& GetStorage() { return storage_; }
+  Frontend& GetFrontend() { return frontend_; }
   // These are called on the loop that called StartFrontend.
   void SetPassword(const std::string& password);
   // Replaces the user by its tombstone, or by a new user with the same name and password.

@@ -1,0 +1,36 @@
+# A profile-guided build
+
+**Choice:** the build trains on a simulated server, and compiles 55 sources again with that profile and link-time optimization. Only `hexad` links those objects.
+
+**Problem.** The session threads take over half of the writer's time in [the main job](where_the_time_goes.md). Beside the descents, their profile is flat: about 200 functions, none above 2%.
+
+**Method.** One session thread served the Zipf ledger with deletes, on 700 connections through a proxy, with a million accounts. The machine was busy (load average 180), and one binary varied by a fifth
+with the rate that it reached. So three clusters ran at once, with their session threads on one core. The figure is that thread's CPU time for each row change, of which the kernel has a quarter.
+
+| Build | µs, in three runs |
+|---|---|
+| `-O2` (09a20cf6) | 3.24; 3.42; 3.54 |
+| With the profile and link-time optimization | 2.88; 2.94; 3.10 |
+| And with the two fixes below | 2.80; 2.84; 3.01 |
+
+- With a profile of the sizes, GCC 12 inlines `memcpy` as `rep movsq`. `-mstringop-strategy=libcall` prevents that.
+- It inlined two functions with buffers of 8 KiB into `ApplyRedoInvertibly`, whose other variables then missed the cache on every fiber's stack. A cell that grows now needs no buffer unless its page is compacted.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Link-time optimization of seven whole layers, at `-O3` with higher inlining limits, or instrumented | Stopped: both links were still in the serial analysis after six minutes. Every test program would pay for a link too, or every object be compiled twice |
+| A profile in the repository | It is outdated by the first edit of a function, and cannot be reviewed |
+| Training on a local cluster | The build would need etcd and free ports, and a slow machine would record another profile |
+| **The hot sources only, trained in the simulator** | Chosen. The libraries, the tests and their entries in the compiler cache are unchanged. The build takes about 11 more minutes of CPU, and the training 2.4 s |
+
+The sources are those with 0.15% or more of a session thread's profile that the simulator runs. The linker prefers their objects to the libraries' members.
+
+By default GCC optimizes for size whatever the training ran rarely or never, which would slow other workloads. Three options turn that off. The training also has
+statements without pipelining or preparation, text parameters, scans, joins, `COPY`, large commits, indexes and cache misses.
+
+## What went wrong
+
+- mold 1.10 reported duplicate symbols, so this link uses GNU ld.
+- The id of a local function depends on the object's path. `-dumpdir` and `-dumpbase` give both compilations one name. ccache is off for them.
