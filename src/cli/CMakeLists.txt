@@ -9,6 +9,7 @@ hexad_add_library(cli
     commands.cc
     daemon_commands.cc
     declare_lost_command.cc
+    heap_options.cc
     local_commands.cc
     member_commands.cc
     metadata_command.cc
@@ -23,6 +24,6 @@ if(NOT HEXAD_SANITIZER)
   # First, so that its malloc and operator new take precedence. Sanitizers need their own allocator.
   find_library(HEXAD_MIMALLOC mimalloc REQUIRED)
   target_link_libraries(hexad PRIVATE ${HEXAD_MIMALLOC})
-  set_source_files_properties(daemon_commands.cc PROPERTIES COMPILE_DEFINITIONS HEXAD_HAS_MIMALLOC)
+  set_source_files_properties(heap_options.cc PROPERTIES COMPILE_DEFINITIONS HEXAD_HAS_MIMALLOC)
 endif()
 target_link_libraries(hexad PRIVATE hexad_cli)

@@ -5,7 +5,9 @@
 #include <random>
 #include <thread>
 
+#include "cli/heap_options.h"
 #include "runtime/check.h"
+#include "runtime/heap_arena.h"
 #include "runtime/system_environment.h"
 #include "tools/bench/benchmark.h"
 
@@ -135,6 +137,8 @@ void RunBenchCommand(BenchOptions options) {
   if (options.generator_index >= options.generator_count) {
     throw CLI::ValidationError("--generator-index", "must be below --generator-count");
   }
+  UseHeapArena();
+  AdaptHeapToConnectionCount(options.connection_count);
   ConfigureProcess();
   options.thread_count = std::min(options.thread_count, options.connection_count);
   const absl::StatusOr<BenchResult> result = RunBenchmark(options);

@@ -32,6 +32,8 @@ struct PoolContext {
   Environment& environment;
   const ProxyOptions& options;
   const uint64_t proxy_id = environment.DrawRandom();
+  // From a client's request to the first bytes of its reply.
+  LatencyHistogram reply_latencies{};
   std::deque<SessionLoop> loops{};
   // Each pool's links take consecutive loops, from this one on.
   size_t next_loop_index = 0;

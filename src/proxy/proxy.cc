@@ -22,7 +22,7 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // After a server has refused a session, as it does when its role has just changed.
 constexpr BackoffPolicy kOpenBackoff{.initial_delay = 2ms, .max_delay = 100ms};
 
-// A connection takes a descriptor and two fiber stacks, as it does on a server.
+// A connection takes a descriptor and up to two fiber stacks, as it does on a server.
 server::ConnectionLimits ComputeLimits(const ProxyOptions& options) {
   server::ConnectionLimits limits =
       server::ComputeConnectionLimits({.max_connections = options.max_connections,
@@ -137,10 +137,11 @@ class Proxy::Service {
         --link->session_count;
         return;
       }
-      Spawn([link, client = std::move(client), session = *std::move(session)] {
-        link->loop.ForwardSession(*client->stream, *session, client->startup.packet);
-        --link->session_count;
-      });
+      const Client& started_client = *client;
+      SessionStream& server = **session;
+      link->loop.StartSession(
+          *started_client.stream, server, started_client.startup.packet,
+          [link, client = std::move(client), session = *std::move(session)] { --link->session_count; });
     });
     return client == nullptr;
   }

@@ -21,7 +21,8 @@ Router::Router(Environment& environment, const ProxyOptions& options)
 
 void Router::Start() {
   for (size_t index = 0; index < context_.options.thread_count; ++index) {
-    context_.loops.emplace_back(context_.environment.CreateEventLoop(fmt::format("proxy-{}", index)), context_.options);
+    context_.loops.emplace_back(context_.environment.CreateEventLoop(fmt::format("proxy-{}", index)), context_.options,
+                                context_.reply_latencies);
   }
   directory_.Start(context_.options.server_addresses);
 }
@@ -119,6 +120,8 @@ void Router::CollectMetrics(MetricSink& sink) {
                    {"address", address},
                    {"role", absl::AsciiStrToLower(pb::ServerRole::Role_Name(report.role()))}});
   }
+  sink.AddHistogram("hexad_proxy_reply_seconds", "From a client's request to the first bytes of its reply.",
+                    context_.reply_latencies);
   SessionLink::Counters total;
   for (SessionLoop& loop : context_.loops) total.AddCounts(loop.GetLinkCounters());
   sink.AddCounter("hexad_proxy_frames_sent_total", "Frames sent to servers.", total.frame_count);

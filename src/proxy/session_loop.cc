@@ -22,22 +22,30 @@ constexpr uint64_t kReachabilityCheckInterval = 4;
 
 }  // namespace
 
-SessionLoop::SessionLoop(EventLoop& loop, const ProxyOptions& options) : loop_(loop), options_(options) {
+SessionLoop::SessionLoop(EventLoop& loop, const ProxyOptions& options, LatencyHistogram& reply_latencies)
+    : loop_(loop), options_(options), reply_latencies_(reply_latencies) {
   Spawn(loop_, [this] { CheckSessionsForever(); });
 }
 
-void SessionLoop::ForwardSession(Stream& client, Stream& server, std::string_view startup_packet) {
-  Session session(client, server);
-  sessions_.push_back(session);
-  Event replies_finished;
-  Spawn([&] {
-    ForwardReplies(session);
-    replies_finished.Notify();
+void SessionLoop::StartSession(Stream& client, SessionStream& server, std::string_view startup_packet,
+                               Task handle_end) {
+  Session& session = sessions_.emplace_front(client, server);
+  session.position = sessions_.begin();
+  session.handle_end = std::move(handle_end);
+  server.SpawnReader([this, &session] { ForwardReplies(session); });
+  Spawn([this, &session, startup_packet] {
+    SendToServer(session, startup_packet);
+    ForwardRequests(session);
   });
-  ForwardRequests(session, startup_packet);
-  replies_finished.Wait();
+}
+
+void SessionLoop::EndDirection(Session& session) {
+  session.CloseStreams();
+  if (!std::exchange(session.has_direction_ended, true)) return;
   if (session.cancel_key) sessions_by_key_.erase(*session.cancel_key);
-  sessions_.erase(sessions_.iterator_to(session));
+  Task handle_end = std::move(session.handle_end);
+  sessions_.erase(session.position);
+  handle_end();
 }
 
 uint64_t SessionLoop::FindInputOffset(const pb::CancelStatementRequest& request) const {
@@ -61,40 +69,46 @@ void SessionLoop::ScanLoginReplies(Session& session, std::string_view data) {
       if (sessions_by_key_.emplace(key, &session).second) session.cancel_key = key;
       return session.login_replies.reset();
     }
-    session.login_replies = std::string(replies);
+    *session.login_replies = std::string(replies);
   } catch (const engine::Error&) {
     // The session's cancel requests then have no offset.
     session.login_replies.reset();
   }
 }
 
-void SessionLoop::ForwardRequests(Session& session, std::string_view startup_packet) {
+void SessionLoop::SendToServer(Session& session, std::string_view data) {
+  session.input_offset += data.size();
+  session.is_writing_to_server = true;
+  // After a failure the input is still read. A client that is blocked in a write might otherwise never read the
+  // server's last messages.
+  session.server.Write(data, kNoDeadline).IgnoreError();
+  session.is_writing_to_server = false;
+}
+
+void SessionLoop::ForwardRequests(Session& session) {
   std::array<char, kBufferBytes> buffer;
-  std::string_view data = startup_packet;
-  while (true) {
-    session.input_offset += data.size();
-    session.is_writing_to_server = true;
-    // After a failure the input is still read. A client that is blocked in a write might otherwise never read the
-    // server's last messages.
-    session.server.Write(data, kNoDeadline).IgnoreError();
-    session.is_writing_to_server = false;
+  // After a full read, TLS may hold more input, which FindInputOffset would miss.
+  for (std::string_view data(buffer.data(), buffer.size());
+       data.size() == buffer.size() || session.client_spawner == nullptr;) {
     const absl::StatusOr<size_t> read_bytes = session.client.Read(buffer, kNoDeadline);
-    if (!read_bytes.ok()) return session.CloseStreams();
+    if (!read_bytes.ok()) return EndDirection(session);
     session.has_progressed = true;
+    if (!session.request_time) session.request_time = GetTime();
     data = {buffer.data(), *read_bytes};
+    SendToServer(session, data);
   }
+  session.client_spawner->SpawnReader([this, &session] { ForwardRequests(session); });
 }
 
 void SessionLoop::ForwardReplies(Session& session) {
   std::array<char, kBufferBytes> buffer;
-  while (true) {
-    const absl::StatusOr<size_t> read_bytes = session.server.Read(buffer, kNoDeadline);
-    if (!read_bytes.ok()) break;
-    const std::string_view data(buffer.data(), *read_bytes);
-    ScanLoginReplies(session, data);
-    if (!session.client.Write(data, kNoDeadline).ok()) break;
-  }
-  session.CloseStreams();
+  const absl::StatusOr<size_t> read_bytes = session.server.Read(buffer, kNoDeadline);
+  if (!read_bytes.ok()) return EndDirection(session);
+  const std::string_view data(buffer.data(), *read_bytes);
+  if (session.request_time) reply_latencies_.RecordLatency(GetTime() - *std::exchange(session.request_time, {}));
+  ScanLoginReplies(session, data);
+  if (!session.client.Write(data, kNoDeadline).ok()) return EndDirection(session);
+  session.server.SpawnReader([this, &session] { ForwardReplies(session); });
 }
 
 void SessionLoop::CheckSessionsForever() {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "proxy/proxy_options.h"
 #include "rpc/session_link.h"
 #include "runtime/event_loop.h"
+#include "runtime/latency_histogram.h"
 #include "runtime/network.h"
 
 namespace hexad::proxy {
@@ -19,14 +21,15 @@ namespace hexad::proxy {
 // no thread. Never destroyed. Except for the accessors, it belongs to that loop.
 class SessionLoop {
  public:
-  SessionLoop(EventLoop& loop, const ProxyOptions& options);
+  SessionLoop(EventLoop& loop, const ProxyOptions& options, LatencyHistogram& reply_latencies);
 
   [[nodiscard]] EventLoop& GetEventLoop() const { return loop_; }
   SessionLink::Counters& GetLinkCounters() { return link_counters_; }
 
   // Sends `startup_packet` to `server`, and then copies bytes both ways. If the server's end closes first, the client
-  // still gets what has arrived. Suspends until both streams are closed.
-  void ForwardSession(Stream& client, Stream& server, std::string_view startup_packet);
+  // still gets what has arrived. Once both streams are closed, `handle_end` is called and destroyed. The other
+  // arguments must live until then.
+  void StartSession(Stream& client, SessionStream& server, std::string_view startup_packet, Task handle_end);
   // Returns the value for `request.input_offset`, or 0 unless this loop carries the session that `request` names.
   [[nodiscard]] uint64_t FindInputOffset(const pb::CancelStatementRequest& request) const;
 
@@ -34,8 +37,9 @@ class SessionLoop {
   // The session id and the secret of BackendKeyData.
   using CancelKey = std::pair<uint32_t, uint32_t>;
 
-  struct Session : boost::intrusive::list_base_hook<> {
-    Session(Stream& client_stream, Stream& server_stream) : client(client_stream), server(server_stream) {}
+  // Each direction has a fiber only while it has data. The last one to end destroys the session.
+  struct Session {
+    Session(Stream& client_stream, SessionStream& server_stream) : client(client_stream), server(server_stream) {}
 
     void CloseStreams() const {
       client.Close();
@@ -43,21 +47,31 @@ class SessionLoop {
     }
 
     Stream& client;
-    Stream& server;
+    SessionStream& server;
+    // Null if `client` lacks that interface. Its fiber then stays.
+    ReaderSpawner* const client_spawner = dynamic_cast<ReaderSpawner*>(&client);
     // The bytes that have been read for `server`.
     uint64_t input_offset = 0;
-    // The incomplete last reply of the login. Absent once no BackendKeyData can follow.
-    std::optional<std::string> login_replies = std::string();
-    std::optional<CancelKey> cancel_key;
+    // Of the first input since the last reply.
+    std::optional<TimePoint> request_time;
     // Whether the client's input has advanced since the previous check of its reachability.
     bool has_progressed = true;
     bool is_writing_to_server = false;
+    bool has_direction_ended = false;
+    // The incomplete last reply of the login. Null once no BackendKeyData can follow.
+    std::unique_ptr<std::string> login_replies = std::make_unique<std::string>();
+    std::optional<CancelKey> cancel_key;
     // Set by the first check that finds the server's end closed.
     TimePoint close_deadline = kNoDeadline;
+    Task handle_end;
+    std::list<Session>::iterator position;
   };
 
-  static void ForwardRequests(Session& session, std::string_view startup_packet);
+  static void SendToServer(Session& session, std::string_view data);
+  // These two copy the input that has arrived, and continue in a new fiber when there is more.
+  void ForwardRequests(Session& session);
   void ForwardReplies(Session& session);
+  void EndDirection(Session& session);
   // Registers `session` under its key if `data`, the next part of its replies, completes BackendKeyData.
   void ScanLoginReplies(Session& session, std::string_view data);
   [[noreturn]] void CheckSessionsForever();
@@ -65,7 +79,8 @@ class SessionLoop {
 
   EventLoop& loop_;
   const ProxyOptions& options_;
-  boost::intrusive::list<Session> sessions_;
+  LatencyHistogram& reply_latencies_;
+  std::list<Session> sessions_;
   std::map<CancelKey, const Session*> sessions_by_key_;
   SessionLink::Counters link_counters_;
 };

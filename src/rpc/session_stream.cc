@@ -6,6 +6,7 @@
 #include "protocol/encoding.h"
 #include "rpc/session_link.h"
 #include "runtime/check.h"
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "runtime/processor.h"
 #include "runtime/working_set.h"
@@ -47,6 +48,15 @@ absl::StatusOr<size_t> SessionStream::Read(std::span<char> buffer, TimePoint dea
   return read_bytes;
 }
 
+void SessionStream::SpawnReader(Task reader) {
+  reader_ = std::move(reader);
+  if (link_ == nullptr || !input_.empty()) SpawnWaitingReader();
+}
+
+void SessionStream::SpawnWaitingReader() {
+  if (reader_ != nullptr) Spawn(std::exchange(reader_, nullptr));
+}
+
 size_t SessionStream::TakeBufferedInput(std::span<char> buffer) {
   if (input_.empty()) return 0;
   const size_t size = input_.copy(buffer.data(), buffer.size(), input_offset_);
@@ -70,8 +80,8 @@ void SessionStream::ReturnCredit(size_t read_bytes) {
 
 void SessionStream::PrefetchReader(size_t byte_count) const {
   PrefetchLineToWrite(reader_address_);
-  PrefetchBytes<PrefetchLineToWrite>(
-      {read_buffer_.data(), std::min({byte_count, read_buffer_.size(), kMaxPrefetchedInputBytes})});
+  const std::span<const char> buffer = reader_ != nullptr ? std::span(input_.data(), input_.capacity()) : read_buffer_;
+  PrefetchBytes<PrefetchLineToWrite>({buffer.data(), std::min({byte_count, buffer.size(), kMaxPrefetchedInputBytes})});
 }
 
 absl::Status SessionStream::HandleData(std::string_view data) {
@@ -94,6 +104,7 @@ absl::Status SessionStream::HandleData(std::string_view data) {
   if (data.empty()) return absl::OkStatus();
   if (input_.size() + data.size() > input_.capacity()) input_.erase(0, std::exchange(input_offset_, 0));
   input_.append(data);
+  SpawnWaitingReader();
   return absl::OkStatus();
 }
 
@@ -169,6 +180,7 @@ void SessionStream::DetachFromLink() {
     link_input_ = nullptr;
   }
   std::exchange(link_, nullptr)->RemoveSession(id_);
+  SpawnWaitingReader();
   readable_.Notify();
   writable_.Notify();
 }

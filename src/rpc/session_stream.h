@@ -9,6 +9,7 @@
 
 #include "runtime/input_offsets.h"
 #include "runtime/network.h"
+#include "runtime/reader_spawner.h"
 #include "runtime/synchronization.h"
 
 namespace hexad {
@@ -18,13 +19,14 @@ class SessionLink;
 // One session of a SessionLink. Write returns once its data is queued on the link. After the peer has closed the
 // session, or the link has ended, Read still returns what had arrived.
 // It belongs to its link's loop, and never moves. Once closed, it may be destroyed on any loop.
-class SessionStream final : public Stream, public InputOffsets {
+class SessionStream final : public Stream, public InputOffsets, public ReaderSpawner {
  public:
   ~SessionStream() override { Close(); }
   SessionStream(const SessionStream&) = delete;
   SessionStream& operator=(const SessionStream&) = delete;
 
   absl::StatusOr<size_t> Read(std::span<char> buffer, TimePoint deadline) override;
+  void SpawnReader(Task reader) override;
   absl::Status Write(std::string_view data, TimePoint deadline) override;
   // Queues all of `data` and returns true, unless that would suspend or fail. No Write may be pending.
   bool TryWrite(std::string_view data);
@@ -53,6 +55,7 @@ class SessionStream final : public Stream, public InputOffsets {
   void PrefetchReader(size_t byte_count) const;
   absl::Status HandleData(std::string_view data);
   absl::Status HandleCredit(std::string_view payload);
+  void SpawnWaitingReader();
   void DetachFromLink();
   size_t TakeBufferedInput(std::span<char> buffer);
   void ReturnCredit(size_t read_bytes);
@@ -68,6 +71,8 @@ class SessionStream final : public Stream, public InputOffsets {
   std::span<char> read_buffer_;
   // See GetFiberAddress. Of the last Read that was suspended.
   const void* reader_address_ = nullptr;
+  // See SpawnReader.
+  Task reader_;
   std::string input_;
   size_t input_offset_ = 0;
   size_t receive_window_bytes_;

@@ -1,9 +1,12 @@
 """I11: while a commit lacks a write quorum, no client learns of it."""
 
+import re
 import select
 
 import psycopg
 import pytest
+
+from harness import wait_until
 
 # Site a and one node of site b remain, so no segment has more than three reachable copies.
 PAUSED_NODES = ["storage-b1", "storage-b2", "storage-c1", "storage-c2", "storage-c3"]
@@ -141,3 +144,15 @@ def test_new_writes_are_refused_while_a_commit_waits(create_cluster, uses_proxy)
     cluster.resume_processes(*PAUSED_NODES)
     assert read_outcome(writer) == "COMMIT"
     assert read_rows(client) == [(1, 0), (2, 7)]
+
+
+def test_load_generator_retries_refused_writes_on_the_same_connections(create_cluster, start_load):
+    cluster = create_cluster(settings={"server.commit_timeout": "600s"})
+    cluster.uses_proxy = True
+    load = start_load(cluster.dsn, connections=256, rate=200, stall_timeout=600)
+    cluster.pause_processes(*PAUSED_NODES)
+    wait_until(lambda: any(re.search(r"refused [1-9]", line) for line in load.progress_lines), "a write is refused")
+    cluster.resume_processes(*PAUSED_NODES)
+    load.wait_for_commits()
+    result = load.finish_and_verify()
+    assert result["errors"]["57P03"] > 0 and result["lost_connections"] == 0

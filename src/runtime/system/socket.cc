@@ -28,11 +28,16 @@ struct Socket::Registration final : PollHandler {
     hung_up |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     if (hung_up || (epoll_events & EPOLLIN) != 0) {
       drained = false;
-      readable.NotifyAll();
+      NotifyReader();
     }
     if (send_blocked && (hung_up || (epoll_events & EPOLLOUT) != 0)) {
       writable.NotifyAll();
     }
+  }
+
+  void NotifyReader() {
+    if (reader == nullptr) return readable.NotifyAll();
+    Spawn(loop, std::exchange(reader, nullptr));
   }
 
   // Suspends. Returns false if `deadline` passed.
@@ -44,12 +49,14 @@ struct Socket::Registration final : PollHandler {
   }
 
   SystemEventLoop& loop;
-  ConditionVariable readable;
-  ConditionVariable writable;
+  // See SpawnReader.
+  Task reader;
   bool drained = false;
   bool send_blocked = false;
   // An end of stream that arrived with the last data produces no further edge, so a short read proves nothing.
   bool hung_up = false;
+  ConditionVariable readable;
+  ConditionVariable writable;
 };
 
 Socket::Socket(FileDescriptor descriptor, std::string peer_address)
@@ -143,6 +150,11 @@ absl::StatusOr<size_t> Socket::Receive(std::span<char> buffer, TimePoint deadlin
   }
 }
 
+void Socket::SpawnReader(Task reader) {
+  if (!status_.ok() || MayHaveInput()) return Spawn(std::move(reader));
+  registration_->reader = std::move(reader);
+}
+
 bool Socket::IsClosedByPeer() const {
   pollfd request{.fd = GetDescriptor(), .events = POLLRDHUP};
   return poll(&request, 1, 0) > 0;
@@ -201,7 +213,7 @@ absl::Status Socket::FailConnection(std::string_view cause, absl::StatusCode cod
   status_ = MakeError(absl::StatusCode::kUnavailable, "connection with {}: {}", peer_address_, cause);
   shutdown(GetDescriptor(), SHUT_RDWR);
   if (registration_ != nullptr) {
-    registration_->readable.NotifyAll();
+    registration_->NotifyReader();
     registration_->writable.NotifyAll();
   }
   return {code, status_.message()};

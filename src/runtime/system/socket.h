@@ -12,6 +12,7 @@
 
 #include "absl/status/statusor.h"
 #include "runtime/clock.h"
+#include "runtime/event_loop.h"
 #include "runtime/system/file_descriptor.h"
 
 namespace hexad {
@@ -39,6 +40,8 @@ class Socket {
   absl::Status WaitForInput(TimePoint deadline);
   // Suspends until at least one byte is available.
   absl::StatusOr<size_t> Receive(std::span<char> buffer, TimePoint deadline);
+  // As in ReaderSpawner.
+  void SpawnReader(Task reader);
   // As in Stream.
   [[nodiscard]] bool IsClosedByPeer() const;
   // See Stream::IsKnownClosedByPeer.

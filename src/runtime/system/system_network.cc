@@ -15,6 +15,7 @@
 #include "runtime/connect_error.h"
 #include "runtime/fiber.h"
 #include "runtime/input_offsets.h"
+#include "runtime/reader_spawner.h"
 #include "runtime/system/socket.h"
 #include "runtime/system/tls_session.h"
 #include "runtime/tcp_options.h"
@@ -57,7 +58,11 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
   return descriptor;
 }
 
-class TcpStream final : public Stream, public InputOffsets, public ReadBoundaries, public TcpOptions {
+class TcpStream final : public Stream,
+                        public InputOffsets,
+                        public ReadBoundaries,
+                        public ReaderSpawner,
+                        public TcpOptions {
  public:
   TcpStream(FileDescriptor descriptor, std::string peer_address, const SystemOptions& options, TlsContext& tls_context,
             const Authenticator& authenticator, ClientSessionSet& client_sessions)
@@ -96,6 +101,11 @@ class TcpStream final : public Stream, public InputOffsets, public ReadBoundarie
     }
     last_read_offset_ = socket_.GetReceivedBytes();
     return socket_.Receive(buffer, deadline);
+  }
+
+  void SpawnReader(Task reader) override {
+    if (tls_.has_value() && tls_->HasBufferedInput()) return Spawn(std::move(reader));
+    socket_.SpawnReader(std::move(reader));
   }
 
   absl::Status Write(std::string_view data, TimePoint deadline) override {

@@ -18,6 +18,8 @@ namespace {
 
 // A Write up to this size is one send. A larger one would not fit a socket buffer anyway.
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// A smaller buffer is freed, so that the next connection's write finds it in the processor's cache.
+constexpr size_t kMinRetainedOutputBytes = size_t{8} << 10;
 constexpr size_t kMaxRetainedOutputBytes = size_t{256} << 10;
 constexpr size_t kHandshakeReadBytes = 4096;
 // Each pool may take this fraction of the cores.
@@ -179,15 +181,15 @@ size_t TlsSession::TakeInput(std::span<char> buffer) {
   return size;
 }
 
+bool TlsSession::HasBufferedInput() const { return SSL_has_pending(session_.get()) == 1 || !handshake_input_.empty(); }
+
 absl::StatusOr<size_t> TlsSession::Read(std::span<char> buffer, TimePoint deadline) {
   HEXAD_RETURN_IF_ERROR(CompleteHandshake(deadline));
   while (true) {
-    const bool has_buffered_input = SSL_has_pending(session_.get()) == 1 || !handshake_input_.empty();
-    last_read_offset_ = socket_.GetReceivedBytes() - (has_buffered_input ? 1 : 0);
+    last_read_offset_ = socket_.GetReceivedBytes() - (HasBufferedInput() ? 1 : 0);
     size_t total_size = 0;
     // SSL_read returns one record at a time.
-    while (total_size < buffer.size() && (SSL_has_pending(session_.get()) == 1 || !handshake_input_.empty() ||
-                                          (total_size == 0 && socket_.MayHaveInput()))) {
+    while (total_size < buffer.size() && (HasBufferedInput() || (total_size == 0 && socket_.MayHaveInput()))) {
       size_t size = 0;
       needs_input_ = false;
       if (SSL_read_ex(session_.get(), buffer.data() + total_size, buffer.size() - total_size, &size) != 1) {
@@ -233,7 +235,8 @@ absl::Status TlsSession::FlushOutput(TimePoint deadline) {
   is_flushing_ = true;
   absl::Status status = socket_.SendAll(ciphertext, deadline);
   is_flushing_ = false;
-  if (output_.empty() && ciphertext.capacity() <= kMaxRetainedOutputBytes) {
+  if (output_.empty() && ciphertext.capacity() >= kMinRetainedOutputBytes &&
+      ciphertext.capacity() <= kMaxRetainedOutputBytes) {
     ciphertext.clear();
     output_ = std::move(ciphertext);
   }

@@ -33,6 +33,8 @@ class TlsSession {
   // Call before the socket is failed or closed. Never suspends, so it sends nothing to a peer that has stopped reading.
   void SendCloseNotify();
 
+  // Whether Read has input that the socket no longer reports.
+  [[nodiscard]] bool HasBufferedInput() const;
   // See InputOffsets.
   [[nodiscard]] uint64_t GetLastReadOffset() const { return last_read_offset_; }
   [[nodiscard]] const SSL& GetSession() const { return *session_; }

@@ -33,6 +33,7 @@ class Connector {
   // No callback runs after this returns.
   void StopConnecting();
 
+  [[nodiscard]] size_t GetHostCount() const { return source_.GetHostCount(); }
   // The error of the latest attempt that failed.
   absl::Status GetLastError();
 

@@ -10,6 +10,8 @@
 #include <set>
 #include <utility>
 
+#include "runtime/polling_hints.h"
+
 namespace hexad::bench {
 namespace {
 
@@ -18,6 +20,11 @@ constexpr Duration kStallCheckPeriod = 250ms;
 constexpr Duration kResponseTimeResolution = 10ms;
 // At high rates, operations start in groups, to save wake-ups. The delay counts in their latency.
 constexpr Duration kMinStartTimerInterval = 400us;
+// With many transactions in flight, results are read in groups too. The delay counts in their latency as well.
+constexpr int64_t kMinBusySlotCountForPollDelay = 32;
+constexpr Duration kPollDelayPerBusySlot = 2us;
+// A refusal that lasts this long may come from a writer that is cut off, so the other hosts are tried.
+constexpr Duration kRefusalTimeout = 1s;
 constexpr int64_t kMaxBacklogStepCount = 10'000;
 
 // A failure only leaves the requests uncombined, as on a Unix socket.
@@ -129,6 +136,7 @@ void LoadWorker::HandleOutcome(const Operation& operation, Outcome outcome, std:
   switch (outcome) {
     case Outcome::kAcknowledged: {
       const TimePoint now = loop_.GetClock().GetTime();
+      first_refusal_time_.reset();
       ++statistics_.acknowledged_count;
       statistics_.row_count += operation.row_count;
       statistics_.latencies.AddSample(now - operation.scheduled_time);
@@ -145,6 +153,11 @@ void LoadWorker::HandleOutcome(const Operation& operation, Outcome outcome, std:
   }
 }
 
+bool LoadWorker::HandleRefusedWrite() {
+  first_refusal_time_ = first_refusal_time_.value_or(now_);
+  return connector_.GetHostCount() > 1 && now_ - *first_refusal_time_ >= kRefusalTimeout;
+}
+
 void LoadWorker::Slot::HandleEvents(uint32_t /*epoll_events*/) {
   // An earlier event of the same batch may have closed the connection.
   if (!pipeline.has_value()) {
@@ -158,6 +171,14 @@ void LoadWorker::Slot::HandleEvents(uint32_t /*epoll_events*/) {
   pipeline->HandleSocketEvent();
   worker.UpdateSlot(*this);
   worker.StartDueOperations();
+  worker.DelayNextPoll();
+}
+
+void LoadWorker::DelayNextPoll() {
+  // Between the statements of an interactive transaction, a delay would prolong its locks.
+  if (options_.statements_per_sync == 1 || busy_slot_count_ < kMinBusySlotCountForPollDelay) return;
+  if (now_ < GetPollDelayEnd()) return;
+  DelayPollingUntil(now_ + std::min(kMinStartTimerInterval, busy_slot_count_ * kPollDelayPerBusySlot));
 }
 
 void LoadWorker::RequestConnection(Slot& slot) {
@@ -191,6 +212,8 @@ void LoadWorker::UpdateSlot(Slot& slot) {
     loop_.ModifyDescriptor(pipeline.GetSocket(), epoll_events, &slot);
   }
   slot.epoll_events = epoll_events;
+  busy_slot_count_ -= std::exchange(slot.is_awaiting_results, pipeline.IsAwaitingResults()) ? 1 : 0;
+  busy_slot_count_ += slot.is_awaiting_results ? 1 : 0;
 
   slot.unlink();
   if (pipeline.CanAcceptOperation() && pipeline.GetOperationCount() < options_.pipeline_depth) {
@@ -203,6 +226,7 @@ void LoadWorker::CloseConnection(Slot& slot) {
   if (std::exchange(slot.epoll_events, 0) != 0 && slot.pipeline->GetSocket() >= 0) {
     loop_.RemoveDescriptor(slot.pipeline->GetSocket());
   }
+  busy_slot_count_ -= std::exchange(slot.is_awaiting_results, false) ? 1 : 0;
   slot.unlink();
   slot.pipeline.reset();
 }

@@ -66,11 +66,13 @@ class LoadWorker final : Pipeline::Observer {
     std::optional<Pipeline> pipeline;
     size_t host_index = 0;
     uint32_t epoll_events = 0;
+    bool is_awaiting_results = false;
     TimePoint last_progress_time;
   };
   using SlotQueue = boost::intrusive::list<Slot, boost::intrusive::constant_time_size<false>>;
 
   void HandleOutcome(const Operation& operation, Outcome outcome, std::string_view sql_state) override;
+  bool HandleRefusedWrite() override;
   void HandleWrongAnswer(std::string_view description) override { violations_.AddViolation("{}", description); }
   void HandlePermanentError(const absl::Status& error) override { permanent_error_.Update(error); }
 
@@ -80,6 +82,7 @@ class LoadWorker final : Pipeline::Observer {
   void UpdateSlot(Slot& slot);
   void CloseConnection(Slot& slot);
   void ReplaceConnection(Slot& slot);
+  void DelayNextPoll();
   void StartDueOperations();
   void AdvanceSchedule(uint32_t row_count);
   void CountBacklog(Duration backlog);
@@ -105,6 +108,10 @@ class LoadWorker final : Pipeline::Observer {
   double scheduled_operation_count_ = 0;
   // The scheduled times of refused operations. Each is replaced by a new one, whose latency includes the failure.
   std::deque<TimePoint> retry_times_;
+  // Of the first 57P03 since the last acknowledged operation.
+  std::optional<TimePoint> first_refusal_time_;
+  // The slots that have `is_awaiting_results`.
+  int64_t busy_slot_count_ = 0;
   EventLoop::TimerId start_timer_ = 0;
   // When that timer last fired.
   TimePoint start_timer_time_;

@@ -1,5 +1,7 @@
 #include "tools/bench/pipeline.h"
 
+#include <openssl/ssl.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,7 +13,7 @@ namespace {
 constexpr int kBinaryFormat = 1;
 constexpr std::array<int, BoundStatement::kMaxParameterCount> kParameterFormats = {1, 1, 1, 1, 1, 1, 1};
 
-// A read-only server, a server that is stopping or recovering, or a failed connection.
+// A read-only server, a server that is stopping, or a failed connection.
 bool RequiresAnotherServer(std::string_view sql_state) {
   return sql_state == "25006" || sql_state.starts_with("57P") || sql_state.starts_with("08");
 }
@@ -20,6 +22,9 @@ bool IsFatal(const PGresult& result) {
   const char* severity = PQresultErrorField(&result, PG_DIAG_SEVERITY_NONLOCALIZED);
   return severity != nullptr && std::string_view(severity) != "ERROR";
 }
+
+// Returns null without TLS, and after libpq has closed the socket.
+SSL* FindTlsSession(PGconn& connection) { return static_cast<SSL*>(PQsslStruct(&connection, "OpenSSL")); }
 
 }  // namespace
 
@@ -42,6 +47,11 @@ Pipeline::Pipeline(PostgresConnection connection, Workload& workload, Observer& 
       workload_(workload),
       observer_(observer),
       statements_per_sync_(statements_per_sync) {
+  if (SSL* const session = FindTlsSession(*connection_)) {
+    // One recv takes a record's header and body, into a buffer that the previous connection has left in the cache.
+    SSL_set_read_ahead(session, 1);
+    SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS);
+  }
   is_broken_ = PQsetnonblocking(connection_.get(), 1) != 0 || PQenterPipelineMode(connection_.get()) != 1;
   for (const StatementDefinition& definition : workload.GetDefinitions()) {
     is_broken_ |= PQsendPrepare(connection_.get(), definition.name, definition.query, definition.parameter_types.size(),
@@ -98,11 +108,20 @@ void Pipeline::FlushOutput() {
   is_broken_ |= result < 0;
 }
 
+bool Pipeline::ReceiveInput() {
+  while (PQconsumeInput(connection_.get()) == 1) {
+    // Epoll does not report the records that OpenSSL has read ahead. It does report the rest of an incomplete one.
+    const SSL* const session = FindTlsSession(*connection_);
+    if (session == nullptr || SSL_has_pending(session) == 0 || SSL_want_read(session)) return true;
+  }
+  return false;
+}
+
 void Pipeline::HandleSocketEvent() {
   if (has_unsent_bytes_) {
     FlushOutput();
   }
-  const bool is_connected = PQconsumeInput(connection_.get()) == 1;
+  const bool is_connected = ReceiveInput();
   // A null result separates statements. Two in a row mean that libpq expects nothing more.
   for (int null_count = 0; null_count < 2 && !is_broken_ && IsAwaitingResults() && PQisBusy(connection_.get()) == 0;) {
     const PostgresResult result(PQgetResult(connection_.get()));
@@ -126,7 +145,8 @@ void Pipeline::HandleResult(PGresult& result) {
       observer_.HandlePermanentError(MakeQueryError(*connection_, &result, "a statement"));
     }
     must_roll_back_ = true;
-    must_reconnect_ |= is_awaiting_control_ || RequiresAnotherServer(sql_state);
+    must_reconnect_ |= sql_state == "57P03" ? observer_.HandleRefusedWrite() : RequiresAnotherServer(sql_state);
+    must_reconnect_ |= is_awaiting_control_;
     is_broken_ |= sql_state.empty() || IsFatal(result);
   }
   if (!is_awaiting_control_) {

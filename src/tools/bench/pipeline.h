@@ -22,6 +22,8 @@ class Pipeline {
     virtual ~Observer() = default;
     // `sql_state` is the operation's first error, or empty.
     virtual void HandleOutcome(const Operation& operation, Outcome outcome, std::string_view sql_state) = 0;
+    // For ERROR 57P03, after which the connection is still usable. Returns whether to try another server anyway.
+    virtual bool HandleRefusedWrite() = 0;
     virtual void HandleWrongAnswer(std::string_view description) = 0;
     virtual void HandlePermanentError(const absl::Status& error) = 0;
   };
@@ -56,6 +58,8 @@ class Pipeline {
   void SendStatements(RunningOperation& running);
   void SendSync();
   void FlushOutput();
+  // Returns false if the connection has failed.
+  bool ReceiveInput();
   void HandleResult(PGresult& result);
   void HandleStatementResult(RunningOperation& running, PGresult& result);
   void HandleSync();

@@ -172,6 +172,28 @@ TEST(SessionLink, DeliversWhatArrivedBeforeTheEnd) {
   });
 }
 
+TEST(SessionLink, SpawnsAReaderOnlyForDataOrTheEnd) {
+  RunSimulated([](Environment& environment) {
+    auto& test = *new TestLink(environment);
+    Stream& session = test.OpenSession();
+    const auto run_reader = [&](std::optional<SessionFrame> frame) {
+      std::string input = "not spawned";
+      test.sessions.back()->SpawnReader([&] { input = ReadOnce(session, 2); });
+      if (frame) {
+        Sleep(1s);
+        EXPECT_EQ(input, "not spawned");
+        test.SendFrame(*frame);
+      }
+      Sleep(100ms);
+      return input;
+    };
+    EXPECT_EQ(run_reader(SessionFrame{1, Kind::kData, "abc"}), "ab");
+    EXPECT_EQ(run_reader(std::nullopt), "c");
+    EXPECT_EQ(run_reader(SessionFrame{1, Kind::kClose, {}}), "closed");
+    EXPECT_EQ(run_reader(std::nullopt), "closed");
+  });
+}
+
 TEST(SessionLink, EndsOnAFrameThatBreaksTheProtocol) {
   const std::string oversized_data(kSessionWindowBytes + 1, 'x');
   const std::string excess_credit = EncodeCredit(1);

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "runtime/reader_spawner.h"
 #include "runtime/system/openssl_support.h"
 #include "unit/runtime/test_support.h"
 
@@ -97,6 +98,30 @@ TEST_F(NetworkTest, DataPrecedesTheEndOfStream) {
     Sleep(1ms);
     EXPECT_EQ(ReadBytes(server, 4), "last");
     EXPECT_THAT(ReadOneByte(server, GetTestDeadline()), HasError(kUnavailable, "closed by the peer"));
+  });
+}
+
+TEST_F(NetworkTest, SpawnsAReaderOnlyForInputOrFailure) {
+  RunWithConnection([](Stream& client, Stream& server) {
+    Event spawned;
+    const auto spawn_reader = [&] { dynamic_cast<ReaderSpawner&>(server).SpawnReader([&] { spawned.Notify(); }); };
+    EXPECT_EQ(ReadOneByte(server, GetTime() + 1ms).code(), kDeadlineExceeded);
+    spawn_reader();
+    EXPECT_THAT(client.Write("ab", GetTestDeadline()), IsOk());
+    ASSERT_TRUE(spawned.Wait(GetTestDeadline()));
+    EXPECT_EQ(ReadBytes(server, 1), "a");
+
+    // TLS has taken the second byte from the socket.
+    spawn_reader();
+    ASSERT_TRUE(spawned.Wait(GetTestDeadline()));
+    EXPECT_EQ(ReadBytes(server, 1), "b");
+
+    spawn_reader();
+    EXPECT_FALSE(spawned.Wait(GetTime() + 10ms));
+    server.Close();
+    ASSERT_TRUE(spawned.Wait(GetTestDeadline()));
+    spawn_reader();
+    ASSERT_TRUE(spawned.Wait(GetTestDeadline()));
   });
 }
 
