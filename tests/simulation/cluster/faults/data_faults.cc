@@ -149,6 +149,7 @@ void StartOnEmptyDirectories(FaultContext& context) {
 
 void RunOnEmptyDirectories(FaultContext& context, const Machines& nodes, const std::function<void()>& wait) {
   LogFault("fault.empty_directory", nodes);
+  const std::vector<pb::NodeRecord> earlier_records = context.cluster.ReadVolume().nodes;
   std::vector<SimulatedDisk::Snapshot> directories;
   for (Machine* node : nodes) {
     directories.push_back(node->GetDisk().TakeSnapshot());
@@ -160,6 +161,12 @@ void RunOnEmptyDirectories(FaultContext& context, const Machines& nodes, const s
   LogFault("fault.directory_returns", nodes);
   for (size_t index = 0; index < nodes.size(); ++index) {
     nodes[index]->GetDisk().RestoreSnapshot(directories[index]);
+  }
+  for (const pb::NodeRecord& record : context.cluster.ReadVolume().nodes) {
+    if (std::ranges::count(nodes, record.name(), &Machine::name) > 0 &&
+        std::ranges::count(earlier_records, record.incarnation(), &pb::NodeRecord::incarnation) == 0) {
+      context.budget.RecordDestroyedDirectory(record.incarnation());
+    }
   }
 }
 

@@ -44,11 +44,17 @@ bool AreCopiesVerified(const metadata::VolumeView& view, const std::string& node
 
 FaultBudget::NodeStates FaultBudget::GetEffectiveStates() const {
   NodeStates states = states_;
+  const auto charge_loss = [&](const std::string& name) {
+    states[name].damage = std::max(states[name].damage, Damage::kLost);
+  };
   const metadata::VolumeView view = cluster_.ReadVolume();
+  for (const pb::NodeRecord& node : view.nodes) {
+    if (destroyed_incarnations_.contains(node.incarnation())) charge_loss(node.name());
+  }
   for (const pb::Membership& membership : ListUsedMemberships(view)) {
     for (const pb::Copy& voter : membership.voters()) {
       if (std::ranges::find(view.nodes, voter.node(), &pb::NodeRecord::name)->incarnation() != voter.incarnation()) {
-        states[voter.node()].damage = std::max(states[voter.node()].damage, Damage::kLost);
+        charge_loss(voter.node());
       }
     }
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "simulation/cluster/cluster_operator.h"
@@ -39,6 +40,9 @@ class FaultBudget {
   // Charges `nodes` as lost even if that exceeds the fault model. No fault that destroys data is then allowed, also on
   // a node that is charged already, until enough nodes have been repaired.
   void ChargeDeclaredLoss(const Machines& nodes);
+  // Call when the temporary directory with `incarnation` has been destroyed. Its node counts as lost until it registers
+  // another, because the controller may place a copy on the registered one at any time.
+  void RecordDestroyedDirectory(uint64_t incarnation) { destroyed_incarnations_.insert(incarnation); }
   // The damage stays charged until ReleaseRepairedNodes finds it repaired.
   void EndFault(const Machines& nodes);
   [[nodiscard]] bool IsReserved(const Machine& node) const;
@@ -57,8 +61,8 @@ class FaultBudget {
   };
   using NodeStates = std::map<std::string, NodeState>;
 
-  // `states_`, in which a node is also lost while a voter of it is not on its registered disk. That needs no new fault:
-  // a temporary directory stays registered until the node starts again, and a new segment may be placed on it.
+  // `states_`, in which a node is also lost while a destroyed directory is registered for it, or a voter of it is not
+  // on its registered disk. That needs no new fault: a copy may be placed on a temporary directory.
   [[nodiscard]] NodeStates GetEffectiveStates() const;
   // The nodes with at least `min_damage`, counting at most two in a site, of the role that has more.
   [[nodiscard]] int CountVotes(const NodeStates& states, Damage min_damage) const;
@@ -66,6 +70,7 @@ class FaultBudget {
   SimulatedCluster& cluster_;
   ClusterOperator& operator_;
   NodeStates states_;
+  std::set<uint64_t> destroyed_incarnations_;
 };
 
 }  // namespace hexad::simulation

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/cluster/faults/faults.h"
 #include "simulation/cluster/scripted_scenario.h"
 
 namespace hexad::simulation {
@@ -53,6 +54,28 @@ TEST(FaultBudgetTest, VoterOnUnregisteredDiskCountsAsLost) {
     node.Restart();
     Sleep(1s);
     EXPECT_FALSE(budget.IsAllowed(nodes, Damage::kLost));
+  };
+  RunScenario(CreateSmallConfiguration(), script, 1);
+}
+
+// The voters of a log segment that is not in use yet are replaced without a quorum, also by copies on a temporary
+// directory. See journal/bugs/fault_budget_misses_destroyed_directory.md.
+TEST(FaultBudgetTest, DestroyedTemporaryDirectoryCountsAsLostUntilItsNodeRegistersAgain) {
+  const auto script = [](Scenario& scenario) {
+    FaultContext context(scenario, scenario.GetOperator());
+    const Machines nodes = scenario.GetMachines({"c0"});
+    const Machines others = scenario.GetMachines({"a0", "a1", "b0"});
+    context.StopMachines(nodes, StopKind::kKill);
+    RunOnEmptyDirectories(context, nodes, [&] {
+      Sleep(1s);
+      scenario.GetOperator().RequireRedundancy();
+      EXPECT_TRUE(context.budget.IsAllowed(others, Damage::kLost));
+    });
+    EXPECT_FALSE(context.budget.IsAllowed(others, Damage::kLost));
+    context.ReleaseMachines(nodes);
+    Sleep(1s);
+    scenario.GetOperator().RequireRedundancy();
+    EXPECT_TRUE(context.budget.IsAllowed(others, Damage::kLost));
   };
   RunScenario(CreateSmallConfiguration(), script, 1);
 }
