@@ -82,6 +82,7 @@ bool DurabilityTracker::RecordStatus(const Node& node, const pb::CopyStatus& sta
   const Acknowledgement acknowledgement{status.copy_id(),
                                         status.membership_epoch(),
                                         is_usable,
+                                        /*has_failed=*/status.state() == pb::COPY_FAILED,
                                         /*is_connected=*/true,
                                         is_usable ? Lsn::FromValue(status.scl()) : Lsn(),
                                         &node};
@@ -229,8 +230,9 @@ MemberSet DurabilityTracker::GetConnectedMembersAtPgcl(SegmentId segment_id) con
          segment.route->rule.SelectMembers([&](size_t index) { return segment.counted[index].is_connected; });
 }
 
-MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment) const {
-  return ~GetMembersAt(segments_[GetIndex(segment)], Lsn());
+MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment_id) const {
+  const Segment& segment = segments_[GetIndex(segment_id)];
+  return segment.route->rule.SelectMembers([&](size_t index) { return segment.counted[index].has_failed; });
 }
 
 std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time,

@@ -74,7 +74,8 @@ class DurabilityTracker {
   [[nodiscard]] MemberSet GetMembersAt(const Route& route, Lsn lsn) const;
   // The members that have reached PGCL, according to their nodes' current streams.
   [[nodiscard]] MemberSet GetConnectedMembersAtPgcl(SegmentId segment) const;
-  // The members that have reported an unknown SCL.
+  // The members that have reported a failure. A status of COPY_FILLING says nothing about a voter: it is from before
+  // the promotion, which the controller may have made while the next status was in transit.
   [[nodiscard]] MemberSet GetUnusableMembers(SegmentId segment) const;
 
   // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. Only batches with an
@@ -95,6 +96,7 @@ class DurabilityTracker {
     uint64_t copy_id = 0;
     uint32_t membership_epoch = 0;
     bool is_usable = true;
+    bool has_failed = false;
     // The stream that delivered it has not ended.
     bool is_connected = false;
     Lsn scl;

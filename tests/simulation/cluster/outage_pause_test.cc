@@ -145,6 +145,30 @@ TEST_P(OutagePauseTest, SiteThatFailsAndReturnsNodeByNodePausesNoCommit) {
   });
 }
 
+// The controller may promote a learner before the writer has received the end of its filling.
+TEST_P(OutagePauseTest, ReplacementOfStalledCopyRefusesNoWriteWhileItsStatusIsInTransit) {
+  RunTest([&] {
+    SetSiteCutOff("c", true);
+    Sleep(kStallLead);
+    Machine& stalled_node = *scenario_.ListVoterNodes("b").front();
+    stalled_node.Pause();
+    const auto read_membership = [&] { return scenario_.ReadVolume().memberships.front(); };
+    ASSERT_TRUE(WaitUntil([&] { return read_membership().learners_size() > 0; }, 20s, 100us));
+    Machine& learner_node = scenario_.GetMachine(read_membership().learners(0).node());
+    const Machines peers = {scenario_.ListVoterNodes("a")[0], scenario_.ListVoterNodes("a")[1]};
+    // Without a read quorum of peers, the learner reports that it is filling.
+    scenario_.SetLinksBlocked({&learner_node}, peers, true);
+    Sleep(400ms);
+    scenario_.SetLinksBlocked({&learner_node}, {&engines_.front().GetMachine()}, true);
+    scenario_.SetLinksBlocked({&learner_node}, peers, false);
+    ASSERT_TRUE(WaitUntil([&] { return read_membership().learners_size() == 0; }, 1s, 1ms));
+    Sleep(200ms);
+    scenario_.SetLinksBlocked({&learner_node}, {&engines_.front().GetMachine()}, false);
+    Sleep(1s);
+    ExpectPauseBelow(250ms);
+  });
+}
+
 TEST_P(OutagePauseTest, StallBesideTwoFailedCopiesRefusesWritesWhileTheirSiteIsUp) {
   RunTest([&] {
     Scenario::CutPower(scenario_.GetControllers());
