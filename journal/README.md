@@ -372,6 +372,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A paced copy held the durable point until writes stopped](bugs/paced_copy_holds_durable_point.md)
 - [Writes are refused for 0.1 s when a node stalls for over 15 s in a site outage](bugs/replacement_in_outage_refuses_writes.md)
 - [The simulator exceeded its fault budget after a temporary directory](bugs/fault_budget_misses_destroyed_directory.md)
+- [A TLS handshake that timed out in its queue counted as a reset](bugs/queued_handshake_timeout_counts_as_reset.md)
 - [Stalled nodes refused or paused writes during a site outage, despite the log segment](bugs/stall_refuses_writes_as_site_fails_or_returns.md)
 - [A segment that no controller announced blocked failover](bugs/unannounced_segment_blocks_failover.md)
 - [A deposed writer aborted if a TLS handshake began while it restarted](bugs/deposed_writer_aborts_during_restart.md)

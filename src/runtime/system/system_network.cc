@@ -189,10 +189,10 @@ class TcpStream final : public Stream,
 
   absl::Status CompleteHandshake(TimePoint deadline) {
     const absl::Status status = tls_->CompleteHandshake(deadline);
-    return absl::IsDeadlineExceeded(status)
-               ? MarkConnectError(socket_.FailConnection("TLS handshake timed out", status.code()),
-                                  ConnectError::kHandshakeTimeout)
-               : status;
+    if (!absl::IsDeadlineExceeded(status)) return status;
+    // The handshake may have failed the socket itself, which then returns Unavailable, as for a reset.
+    const absl::Status failure = socket_.FailConnection("TLS handshake timed out");
+    return MarkConnectError(absl::DeadlineExceededError(failure.message()), ConnectError::kHandshakeTimeout);
   }
 
   Socket socket_;

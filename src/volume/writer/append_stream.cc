@@ -135,7 +135,8 @@ void AppendStream::MarkReachable() {
 
 void AppendStream::MarkUnreachable(TimePoint silent_since, const absl::Status& cause) {
   if (is_stopped_) return;
-  if (!std::exchange(has_logged_failure_, true)) {
+  const bool is_first_refusal = silent_since == TimePoint::min() && silent_since_.load() != TimePoint::min();
+  if (!std::exchange(has_logged_failure_, true) || is_first_refusal) {
     spdlog::warn("storage node {} is unreachable: {}", node_.name, GetMessage(cause));
   }
   held_percent_ = 0;

@@ -162,6 +162,18 @@ TEST_F(NetworkTest, ReportsEachKindOfConnectionFailure) {
   });
 }
 
+// Unavailable would mean a reset, after which the writer does not wait for a stalled node.
+TEST_F(NetworkTest, HandshakeThatTimesOutInItsQueueReportsTheTimeout) {
+  constexpr size_t kConnectionCount = 200;
+  environment_.RunFiber([&] {
+    const auto silent_listener = GetValue(network_.Listen(port_.GetAddress(), Security::kMutualTls));
+    RunConcurrently(kConnectionCount, kConnectionCount, [&](size_t index) {
+      const absl::Status status = network_.Connect(port_.GetAddress(), GetTime() + index * 100us).status();
+      EXPECT_THAT(status, HasError(kDeadlineExceeded, "timed out"));
+    });
+  });
+}
+
 TEST_F(NetworkTest, EachSideRejectsACertificateOfAnotherAuthority) {
   const Credentials other_authority = GetValue(GenerateCertificateAuthority("other authority"));
   const SystemOptions other_options = WriteTlsFiles("other", other_authority);
