@@ -47,6 +47,19 @@ absl::Status DistributionBatchBuilder::AddLogBatch(const LogBatch& batch) {
   return max_chunk_bytes_ <= kMaxChunkRecordBytes ? absl::OkStatus() : make_error("makes a chunk too large");
 }
 
+void DistributionBatchBuilder::AddSelectedRecords(const LogBatch& batch,
+                                                  const absl::flat_hash_set<SegmentId>& segments) {
+  for (const auto& [segment, previous] : batch.previous_chunk_ends) {
+    if (segments.contains(segment)) GetOrOpenChunk(segment, previous);
+  }
+  for (const RedoRecord& record : batch.records) {
+    if (const auto entry = chunk_indexes_.find(record.page.segment); entry != chunk_indexes_.end()) {
+      AddToChunk(chunks_[entry->second], record);
+    }
+  }
+  last_lsn_ = batch.end;
+}
+
 void DistributionBatchBuilder::PrefetchChunks(std::span<const RedoRecord> records) const {
   std::array<const OpenChunk*, kPrefetchGroupSize> chunks{};
   size_t new_index = chunk_indexes_.size();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "protocol/log_batch.h"
 
 namespace hexad {
@@ -31,6 +32,9 @@ class DistributionBatchBuilder {
   // The first log batch must begin a distribution batch. Returns DataLoss, and leaves the builder unusable, if `batch`
   // does not continue the earlier ones or a chunk would be too large. Safe on any result of DecodeLogBatch.
   absl::Status AddLogBatch(const LogBatch& batch);
+
+  // In place of AddLogBatch, to build only the chunks of `segments`. `batch` must be valid for AddLogBatch.
+  void AddSelectedRecords(const LogBatch& batch, const absl::flat_hash_set<SegmentId>& segments);
 
   // For the writer, in place of AddLogBatch. Records come in LSN order. `previous_chunk_end` is ignored unless this is
   // the segment's first record in the distribution batch, in which case the result is true.

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,8 +25,12 @@ struct LogOutline {
 // shared.
 struct Batch {
   [[nodiscard]] std::string_view GetChunk(const ChunkRange& location) const {
-    if (deferred_chunks != nullptr) return deferred_chunks->GetChunk(location.offset);
+    if (deferred_chunks != nullptr) return deferred_chunks->GetChunk(location);
     return std::string_view(encoded_chunks).substr(location.offset, location.size);
+  }
+  // Makes GetChunk brief for `locations`.
+  void BuildChunks(std::span<const ChunkRange> locations) const {
+    if (deferred_chunks != nullptr) deferred_chunks->BuildChunks(locations);
   }
 
   Lsn end;
@@ -42,8 +46,8 @@ struct Batch {
   // Replicas get all of it, and so also the seal time that follows the chunks (protocol/seal_time.h).
   std::string encoded_chunks;
   std::vector<ChunkRange> chunks;
-  // Of a log batch that this writer has sealed.
-  std::optional<LogOutline> outline;
+  // Of a log batch on the writer.
+  LogOutline outline;
   // A distribution batch has this in place of `encoded_chunks`. Each of its `chunks` has its index as the offset.
   std::unique_ptr<DeferredChunks> deferred_chunks;
 };

@@ -381,7 +381,7 @@ class ClusterVolume final : public Volume {
   BatchReader batch_reader_{state_, read_counters_, std::bind_front(&ClusterVolume::GetMembersAt, this)};
   RpcServer rpc_server_;
   RedoBacklog backlog_{state_.commit_lsn, state_.tail_index, state_.options.replica_backlog_bytes,
-                       state_.options.heartbeat_period};
+                       state_.options.heartbeat_period, state_.options.max_undistributed_bytes};
   std::optional<RedoFollower> follower_;
   // Set on the control loop; other loops use the pointer.
   std::optional<WriterTerm> term_;

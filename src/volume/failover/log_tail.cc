@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "runtime/check.h"
+#include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 
@@ -12,7 +13,7 @@ namespace hexad::volume {
 void LogTail::RaiseStartLsn(Lsn start_lsn) {
   if (start_lsn <= start_lsn_) return;
   start_lsn_ = start_lsn;
-  batches_.erase(batches_.begin(), std::ranges::upper_bound(batches_, start_lsn_, {}, &StoredBatch::end));
+  while (!batches_.empty() && batches_.front().batch.end <= start_lsn_) batches_.pop_front();
 }
 
 absl::Status LogTail::AddBatch(const Chunk& chunk) {
@@ -21,14 +22,31 @@ absl::Status LogTail::AddBatch(const Chunk& chunk) {
                      chunk.previous, chunk.end, GetReadLsn());
   }
   HEXAD_RETURN_IF_ERROR(DecodeLogBatch(chunk, buffer_, decoded_));
-  batches_.push_back({chunk.end, decoded_.is_marked, decoded_.EndsTransaction(), decoded_.previous_chunk_ends,
-                      std::string(chunk.encoded)});
+  Batch batch{.end = chunk.end,
+              .ends_transaction = decoded_.EndsTransaction(),
+              .record_bytes = std::max(chunk.body.size(), chunk.decompressed_bytes),
+              .encoded_chunks = std::string(chunk.encoded),
+              .chunks = {{kLogSegment, 0, static_cast<uint32_t>(chunk.encoded.size())}},
+              .outline = {.is_marked = decoded_.is_marked}};
+  for (const auto& [segment, lsn] : decoded_.previous_chunk_ends) batch.outline.new_segments.push_back(segment);
+  batches_.push_back({std::move(batch), decoded_.previous_chunk_ends});
   return absl::OkStatus();
 }
 
+bool LogTail::AddRetainedBatches(std::string_view chunks) {
+  while (!chunks.empty()) {
+    const absl::StatusOr<Chunk> chunk = ConsumeChunk(chunks);
+    if (!chunk.ok()) return false;
+    if (chunk->segment != kLogSegment || chunk->end <= GetReadLsn()) continue;
+    if (!AddBatch(*chunk).ok()) return false;
+    RecordProbe("recovery.used_retained_batch");
+  }
+  return true;
+}
+
 Lsn LogTail::FindChainEnd(Lsn scl) const {
-  for (const StoredBatch& batch : std::views::reverse(batches_)) {
-    if (IsBugInjected("cut_at_last_mark") && !batch.is_marked) continue;
+  for (const auto& [batch, previous_chunk_ends] : std::views::reverse(batches_)) {
+    if (IsBugInjected("cut_at_last_mark") && !batch.outline.is_marked) continue;
     if (batch.end <= scl && (batch.ends_transaction || IsBugInjected("log_cut_inside_transaction"))) return batch.end;
   }
   return start_lsn_;
@@ -37,9 +55,9 @@ Lsn LogTail::FindChainEnd(Lsn scl) const {
 absl::StatusOr<std::vector<Lsn>> LogTail::ComputeSegmentLsns(std::vector<Lsn> segment_lsns, Lsn chain_end,
                                                              const pb::VolumeEpoch& volume_epoch) const {
   std::vector<SegmentId> touched_segments;
-  for (const StoredBatch& batch : batches_) {
+  for (const auto& [batch, previous_chunk_ends] : batches_) {
     if (batch.end > chain_end) break;
-    for (const auto& [segment, lsn] : batch.previous_chunk_ends) {
+    for (const auto& [segment, lsn] : previous_chunk_ends) {
       if (segment >= segment_lsns.size() || segment_lsns[segment] != lsn) {
         return MakeError(absl::StatusCode::kDataLoss,
                          "the log continues segment {} after LSN {}, which is not where its copies' chain ends",
@@ -47,7 +65,7 @@ absl::StatusOr<std::vector<Lsn>> LogTail::ComputeSegmentLsns(std::vector<Lsn> se
       }
       touched_segments.push_back(segment);
     }
-    if (!batch.is_marked || IsBugInjected("recovery_ignores_marks")) {
+    if (!batch.outline.is_marked || IsBugInjected("recovery_ignores_marks")) {
       if (batch.end != chain_end &&
           (!IsCutAt(volume_epoch, batch.end) || IsBugInjected("recovery_ignores_earlier_cuts")))
         continue;
@@ -58,10 +76,12 @@ absl::StatusOr<std::vector<Lsn>> LogTail::ComputeSegmentLsns(std::vector<Lsn> se
   return segment_lsns;
 }
 
-std::string LogTail::TakeBatches(Lsn chain_end) {
-  std::string batches;
-  for (; !batches_.empty() && batches_.front().end <= chain_end; batches_.pop_front()) {
-    batches += batches_.front().encoded;
+std::vector<BatchPointer> LogTail::TakeBatches(Lsn chain_end) {
+  std::vector<BatchPointer> batches;
+  const TimePoint now = GetTime();
+  for (; !batches_.empty() && batches_.front().batch.end <= chain_end; batches_.pop_front()) {
+    batches_.front().batch.append_time = now;
+    batches.push_back(std::make_shared<Batch>(std::move(batches_.front().batch)));
   }
   return batches;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/log_batch.h"
+#include "volume/batch.h"
 
 namespace hexad::volume {
 
@@ -20,9 +21,11 @@ class LogTail {
   void RaiseStartLsn(Lsn start_lsn);
 
   // The end of the last batch, or the start.
-  [[nodiscard]] Lsn GetReadLsn() const { return batches_.empty() ? start_lsn_ : batches_.back().end; }
+  [[nodiscard]] Lsn GetReadLsn() const { return batches_.empty() ? start_lsn_ : batches_.back().batch.end; }
   // Fails unless the batch is well-formed, and follows GetReadLsn.
   absl::Status AddBatch(const Chunk& chunk);
+  // Adds the log batches in `chunks` that end after GetReadLsn. Returns false at the first that AddBatch refuses.
+  bool AddRetainedBatches(std::string_view chunks);
 
   // The last transaction end at or below `scl`, or the start.
   [[nodiscard]] Lsn FindChainEnd(Lsn scl) const;
@@ -30,16 +33,13 @@ class LogTail {
   // last distribution batch. DataLoss if the log names other previous chunk ends.
   [[nodiscard]] absl::StatusOr<std::vector<Lsn>> ComputeSegmentLsns(std::vector<Lsn> segment_lsns, Lsn chain_end,
                                                                     const pb::VolumeEpoch& volume_epoch) const;
-  // Concatenates the batches up to `chain_end`. No other call may follow.
-  std::string TakeBatches(Lsn chain_end);
+  // The batches up to `chain_end`. No other call may follow.
+  std::vector<BatchPointer> TakeBatches(Lsn chain_end);
 
  private:
   struct StoredBatch {
-    Lsn end;
-    bool is_marked;
-    bool ends_transaction;
+    Batch batch;
     std::vector<LogBatch::PreviousChunkEnd> previous_chunk_ends;
-    std::string encoded;
   };
 
   Lsn start_lsn_;

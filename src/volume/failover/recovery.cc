@@ -16,16 +16,19 @@
 #include "volume/failover/missed_redo.h"
 #include "volume/failover/site_silence.h"
 #include "volume/failover/tail_analysis.h"
+#include "volume/replica/redo_backlog.h"
 
 namespace hexad::volume {
 namespace {
 
 constexpr BackoffPolicy kRetryPolicy{.initial_delay = 50ms, .max_delay = 400ms};
+constexpr size_t kBytesPerYield = size_t{1} << 20;
 
 // What all attempts of a recovery share.
 struct RecoveryContext {
   VolumeState& state;
   const pb::VolumeRecord& claim;
+  const RedoBacklog& backlog;
   MissedRedo& missed_redo;
   RecoveryMonitor& monitor;
   // From the highest VDL. The last opened epoch's commit path determines which of the two is used.
@@ -168,6 +171,7 @@ class RecoveryAttempt {
       record_count += point.record_count;
     }
     HEXAD_RETURN_IF_ERROR(CheckRecordCount(kept.durable_lsn, record_count));
+    AddRetainedBatches();
     const FencedCopies::Source source = copies_.FindSource(*copies_.GetLogRoute());
     HEXAD_RETURN_IF_ERROR(copies_.ReadChunks(
         {&source, 1}, [&](SegmentId) { return tail.GetReadLsn(); },
@@ -184,6 +188,22 @@ class RecoveryAttempt {
       }
     }
     return kept;
+  }
+
+  // A replica has only committed batches, which every cut keeps unless their loss is accepted. The log copies alone
+  // decide the cut.
+  void AddRetainedBatches() {
+    if (IsVoid(volume_epoch_, state_.commit_lsn.GetLsn())) return;
+    size_t byte_count = 0;
+    for (const BatchPointer& batch : context_.backlog.ListBatches(context_.log_tail.GetReadLsn())) {
+      if (!context_.log_tail.AddRetainedBatches(batch->encoded_chunks)) return;
+      byte_count += batch->encoded_chunks.size();
+      if (byte_count < kBytesPerYield) continue;
+      byte_count = 0;
+      context_.monitor.RecordProgress();
+      // The lease is renewed on this loop.
+      Yield();
+    }
   }
 
   // The longest prefix that the data copies hold, from the last batch end at or below the minimum read point.
@@ -359,13 +379,14 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
 
 }  // namespace
 
-RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
-                        RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const RedoBacklog& backlog,
+                        MissedRedo& missed_redo, RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
   // Without the log segment, the position that this server reached as a replica is a VDL too.
   const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.commit_lsn.GetLsn());
   RecoveryContext context{
       .state = state,
       .claim = claim,
+      .backlog = backlog,
       .missed_redo = missed_redo,
       .monitor = monitor,
       .tail = TailAnalysis(durable_lsn),

@@ -3,15 +3,16 @@
 
 #include <atomic>
 #include <set>
-#include <string>
 #include <vector>
 
+#include "volume/batch.h"
 #include "volume/failover/recovery_monitor.h"
 #include "volume/volume_state.h"
 
 namespace hexad::volume {
 
 class MissedRedo;
+class RedoBacklog;
 
 struct RecoveredLog {
   // The open epoch, whose last cut is this recovery's.
@@ -25,8 +26,8 @@ struct RecoveredLog {
   std::vector<Lsn> start_segment_lsns;
   // The end of the log's chain, which has a write quorum.
   Lsn log_end_lsn;
-  // The log batches between those two LSNs, concatenated. The data segments may lack their records.
-  std::string log_batches;
+  // The log batches between those two LSNs. The data segments may lack their records.
+  std::vector<BatchPointer> log_batches;
   // The nodes that have answered the fence, with all of their copies.
   std::set<const Node*> fenced_nodes;
 };
@@ -34,7 +35,8 @@ struct RecoveredLog {
 // `claim` is the record that this server wrote, and `state.topology` is from a view that shows it. Suspends until the
 // volume is open, however long a quorum or a missing record takes to appear. Once `is_deposed` is set it starts no
 // further attempt, and may never return. Adds to `missed_redo` the chunks that it needs, if the nodes supply them.
-RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, MissedRedo& missed_redo,
-                        RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed);
+// It reads no log batch from the nodes that `backlog` has.
+RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const RedoBacklog& backlog,
+                        MissedRedo& missed_redo, RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed);
 
 }  // namespace hexad::volume

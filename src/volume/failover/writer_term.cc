@@ -37,25 +37,25 @@ void WriterTerm::Run(RedoFollower& follower) {
   const TimePoint start_time = GetTime();
   spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
   auto missed_redo = std::make_unique<MissedRedo>(state_.commit_lsn.GetLsn());
-  RecoveredLog log = RecoverLog(state_, claim_, *missed_redo, recovery_monitor_, is_deposed_);
+  RecoveredLog log = RecoverLog(state_, claim_, backlog_, *missed_redo, recovery_monitor_, is_deposed_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
   RestartIfPositionIsVoid(state_, log.volume_epoch);
-  std::vector<BatchPointer> kept_batches;
   bool is_contiguous = false;
   RunOnLoop(peer_loop_, [&] {
-    kept_batches = SplitLogBatches(std::exchange(log.log_batches, {}));
-    missed_redo->AddLogBatches(kept_batches);
+    missed_redo->AddLogBatches(log.log_batches);
     ApplyMissedRedo(log, *missed_redo, follower);
     missed_redo.reset();
     is_contiguous = HasEveryRecord(log.volume_epoch, state_.commit_lsn.GetLsn(), log.segment_lsns);
-    PrepareTailIndex(log.volume_epoch, kept_batches, is_contiguous);
+    PrepareTailIndex(log.volume_epoch, log.log_batches, is_contiguous);
+    backlog_.SetDistributedLsn(Lsn::GetMax());
     backlog_.SetIsNeeded(backlog_.ContinueAt(GetOpenedLsn(log.volume_epoch)));
   });
   // Depose has not stopped a log that opens after it.
   if (is_deposed_) SleepUntil(kNoDeadline);
   const bool is_empty = std::ranges::all_of(log.segment_lsns, [](Lsn lsn) { return lsn == Lsn(); });
-  OpenLog(log, std::exchange(kept_batches, {}));
+  OpenLog(log);
+  log.log_batches.clear();
   SuperviseWrites(is_contiguous, is_empty);
 }
 
@@ -84,16 +84,16 @@ void WriterTerm::PrepareTailIndex(const pb::VolumeEpoch& volume_epoch, std::span
   state_.tail_index.ReplaceRanges(readable_lsn, std::move(ranges));
 }
 
-void WriterTerm::OpenLog(const RecoveredLog& log, std::span<const BatchPointer> kept_batches) {
+void WriterTerm::OpenLog(const RecoveredLog& log) {
   state_.commit_lsn.Raise(GetOpenedLsn(log.volume_epoch));
-  publisher_ = std::make_unique<RedoPublisher>(state_, backlog_);
+  publisher_ = std::make_unique<RedoPublisher>(state_, backlog_, [this] { return log_writer_->GetDistributedLsn(); });
   const auto handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); };
   rounds_ = std::make_unique<LeadershipRounds>(
       state_, claim_.writer_token(), log.volume_epoch.epoch(),
       LeadershipRounds::Callbacks{.has_unsealed_records = [this] { return log_writer_->HasUnsealedRecords(); },
                                   .handle_fence = handle_fence});
   log_writer_ = std::make_unique<LogWriter>(
-      state_, log, kept_batches, lease_.GetSiteSilence(), *rounds_,
+      state_, log, lease_.GetSiteSilence(), *rounds_,
       LogWriter::Callbacks{.handle_complete_batch = [this](const BatchPointer& batch) { backlog_.AddBatch(batch); },
                            .handle_commit = [this] { backlog_.NotifyDurability(); },
                            .handle_fence = handle_fence});

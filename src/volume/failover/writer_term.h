@@ -50,7 +50,7 @@ class WriterTerm {
   void ApplyMissedRedo(const RecoveredLog& log, MissedRedo& missed_redo, RedoFollower& follower);
   void PrepareTailIndex(const pb::VolumeEpoch& volume_epoch, std::span<const BatchPointer> kept_batches,
                         bool is_contiguous);
-  void OpenLog(const RecoveredLog& log, std::span<const BatchPointer> kept_batches);
+  void OpenLog(const RecoveredLog& log);
   [[noreturn]] void SuperviseWrites(bool is_contiguous, bool is_empty);
   // Until `attachment_deadline`, replicas that have not attached yet hold it back, like silent ones.
   void AdvanceReadPoint(TimePoint attachment_deadline);

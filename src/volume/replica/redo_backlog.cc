@@ -75,6 +75,7 @@ bool RedoBacklog::TrimEntries(TimePoint now) {
     const size_t largest_bytes = largest_transactions_.empty() ? 0 : largest_transactions_.front().bytes;
     const bool is_expired = entry.end <= durable_lsn && (!is_needed_ || now - entry.arrival_time > kMaxBacklogAge);
     if (!is_expired && retained_bytes_ <= max_bytes_ + 2 * largest_bytes) break;
+    if (entry.end > distributed_lsn_.load() && retained_bytes_ <= max_bytes_ + max_undistributed_bytes_) break;
     if (removed_bytes >= kMaxBytesPerTrim) return false;
     const size_t bytes = CountBytes(entry.batch);
     removed_bytes += bytes;
@@ -95,6 +96,15 @@ bool RedoBacklog::HasRedoAfter(Lsn position) const {
   if (position < start_) return false;
   const auto entry = FindEntryAfter(position);
   return entry == entries_.end() || entry->batch != nullptr || GetEndBefore(entry) == position;
+}
+
+std::vector<BatchPointer> RedoBacklog::ListBatches(Lsn position) const {
+  std::vector<BatchPointer> batches;
+  const std::scoped_lock lock(mutex_);
+  for (auto entry = FindEntryAfter(position); entry != entries_.end(); ++entry) {
+    if (entry->batch != nullptr) batches.push_back(entry->batch);
+  }
+  return batches;
 }
 
 std::optional<TimePoint> RedoBacklog::FindArrivalTime(Lsn position) const {

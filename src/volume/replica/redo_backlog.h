@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "rpc/channel.h"
@@ -20,16 +21,19 @@ inline constexpr Duration kMaxBacklogAge = 60s;
 // server's promotion. Thread-safe.
 //
 // It holds `max_bytes`, and twice its largest transaction besides, so that such a transaction is sent even if another
-// follows it. A replica that falls behind it is dropped, so no replica ever slows this server.
+// follows it. A replica that falls behind it is dropped, so no replica ever slows this server. A replica's also holds
+// the log above VDL, up to `max_undistributed_bytes`, so that its recovery need not read that.
 //
 // A stream crosses a cut with a frame of its own: its `durable_lsn` is the start of the opened epoch, and its
 // `min_read_point` is the cut.
 class RedoBacklog {
  public:
-  RedoBacklog(const LsnWatermark& durable_lsn, const TailIndex& tail_index, size_t max_bytes, Duration heartbeat_period)
+  RedoBacklog(const LsnWatermark& durable_lsn, const TailIndex& tail_index, size_t max_bytes, Duration heartbeat_period,
+              size_t max_undistributed_bytes = 0)
       : durable_lsn_(durable_lsn),
         tail_index_(tail_index),
         max_bytes_(max_bytes),
+        max_undistributed_bytes_(max_undistributed_bytes),
         heartbeat_period_(heartbeat_period) {}
 
   // Releases the redo that has expired, and what AddBatch leaves of a large transaction.
@@ -40,6 +44,8 @@ class RedoBacklog {
   bool ContinueAt(Lsn position);
   // While no replica can have a position in the backlog, it retains only the redo that is not yet durable.
   void SetIsNeeded(bool is_needed) { is_needed_ = is_needed; }
+  // The writer's VDL, or Lsn::GetMax() if no redo is to be retained for a recovery.
+  void SetDistributedLsn(Lsn lsn) { distributed_lsn_ = lsn; }
   // Batches come in order. They are sent once the durable LSN covers them.
   void AddBatch(const BatchPointer& batch);
   // The backlog ends at a cut, and the log continues at `opened_lsn`.
@@ -49,6 +55,8 @@ class RedoBacklog {
 
   // False also for a position that a cut has voided.
   [[nodiscard]] bool HasRedoAfter(Lsn position) const;
+  // The retained batches that end after `position`.
+  [[nodiscard]] std::vector<BatchPointer> ListBatches(Lsn position) const;
   // When the first retained batch that ends after `position` was added.
   [[nodiscard]] std::optional<TimePoint> FindArrivalTime(Lsn position) const;
 
@@ -81,6 +89,7 @@ class RedoBacklog {
   const LsnWatermark& durable_lsn_;
   const TailIndex& tail_index_;
   const size_t max_bytes_;
+  const size_t max_undistributed_bytes_;
   const Duration heartbeat_period_;
   mutable std::mutex mutex_;
   ConditionVariable durability_raised_;
@@ -93,6 +102,7 @@ class RedoBacklog {
   // Of the transaction whose last batch has not been added.
   size_t incomplete_bytes_ = 0;
   std::atomic<bool> is_needed_ = true;
+  std::atomic<Lsn> distributed_lsn_ = Lsn::GetMax();
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

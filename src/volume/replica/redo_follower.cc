@@ -203,6 +203,10 @@ absl::Status RedoFollower::ReceiveFromWriter(const std::shared_ptr<Attachment>& 
     }
     pb::RedoSource source;
     HEXAD_RETURN_IF_ERROR(ParseMessage(payload, source));
+    if (!is_stopped_) {
+      backlog_.SetDistributedLsn(source.distributed_lsn() == 0 ? Lsn::GetMax()
+                                                               : Lsn::FromValue(source.distributed_lsn()));
+    }
     if (source.forwarder_address() == attachment->forwarder_address) continue;
     const std::scoped_lock lock(delivery_mutex_);
     HEXAD_RETURN_IF_ERROR(attachment->status);

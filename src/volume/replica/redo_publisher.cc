@@ -19,8 +19,11 @@ constexpr int kTailFrameTimeoutCount = 8;
 
 }  // namespace
 
-RedoPublisher::RedoPublisher(VolumeState& state, RedoBacklog& backlog)
-    : state_(state), backlog_(backlog), tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {}
+RedoPublisher::RedoPublisher(VolumeState& state, RedoBacklog& backlog, std::function<Lsn()> get_distributed_lsn)
+    : state_(state),
+      backlog_(backlog),
+      get_distributed_lsn_(std::move(get_distributed_lsn)),
+      tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {}
 
 absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {
   Attachment attachment = AttachReplica(request);
@@ -85,29 +88,34 @@ absl::Status RedoPublisher::SendAttachment(Channel& channel, Attachment attachme
 }
 
 absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed) {
-  const auto has_forwarder = [&] {
+  pb::RedoSource source;
+  TimePoint heartbeat_time;
+  const auto queue_heartbeat = [&] {
+    heartbeat_time = GetTime() + state_.options.heartbeat_period;
+    source.set_distributed_lsn(get_distributed_lsn_().GetValue());
+    std::string& output = channel.BeginFrame();
+    AppendControlHeader(output);
+    source.AppendToString(&output);
+    channel.EndFrame();
+  };
+  const auto handle_frame = [&] {
+    // The next frame flushes it.
+    if (GetTime() >= heartbeat_time) queue_heartbeat();
     const std::scoped_lock lock(mutex_);
     return member.source != nullptr;
   };
-  // The replica expects frames from the writer until it is told otherwise.
-  for (pb::RedoSource source;;) {
+  while (true) {
     std::unique_lock lock(mutex_);
-    const bool was_forwarded = !source.forwarder_address().empty();
     const bool is_forwarded = member.source != nullptr;
     source.set_forwarder_address(is_forwarded ? member.source->request.forwarder_address() : "");
     const Lsn position = member.position;
     lock.unlock();
-    if (is_forwarded || was_forwarded) {
-      std::string& output = channel.BeginFrame();
-      AppendControlHeader(output);
-      source.AppendToString(&output);
-      channel.EndFrame();
-      HEXAD_RETURN_IF_ERROR(channel.Flush(kNoDeadline));
-    }
+    queue_heartbeat();
+    HEXAD_RETURN_IF_ERROR(channel.Flush(kNoDeadline));
     if (is_forwarded) {
-      source_changed.Wait(GetTime() + state_.options.heartbeat_period);
+      source_changed.Wait(heartbeat_time);
     } else {
-      HEXAD_RETURN_IF_ERROR(backlog_.SendRedo(channel, position, kMinFrameInterval, has_forwarder));
+      HEXAD_RETURN_IF_ERROR(backlog_.SendRedo(channel, position, kMinFrameInterval, /*should_stop=*/handle_frame));
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -20,7 +21,8 @@ namespace hexad::volume {
 // Every replica attaches and reports here. ForwardingTree decides which of them get their frames here too.
 class RedoPublisher {
  public:
-  RedoPublisher(VolumeState& state, RedoBacklog& backlog);
+  // `get_distributed_lsn` is as LogWriter::GetDistributedLsn.
+  RedoPublisher(VolumeState& state, RedoBacklog& backlog, std::function<Lsn()> get_distributed_lsn);
 
   // Serves one replica until the stream fails. The caller has confirmed that this server is still the writer.
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
@@ -61,6 +63,7 @@ class RedoPublisher {
 
   VolumeState& state_;
   RedoBacklog& backlog_;
+  const std::function<Lsn()> get_distributed_lsn_;
   std::atomic<bool> is_stopped_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;

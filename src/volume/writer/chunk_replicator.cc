@@ -81,9 +81,16 @@ void ChunkReplicator::ResendIfStuck() {
   for (const auto& stream : streams_) {
     resend_limits.push_back(stream == nullptr ? Lsn() : stream->GetSubscriptionReport().GetResendLimit());
   }
+  // A copy that is behind PGCL usually has the pending chunks after a hole, as when its site has returned. Resending
+  // only shows it a hole that it has not noticed, which is urgent if commits wait.
+  const bool includes_copies_behind =
+      !callbacks_.handle_readable_batch ||
+      now - std::max(oldest->append_time, last_full_resend_time_) >= context_.state.options.silence_timeout;
+  if (includes_copies_behind) last_full_resend_time_ = now;
   // Collecting one node's chunks visits every pending chunk, which is too slow to do for hundreds of nodes. All of them
   // lack a batch that is about to be queued.
-  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period, resend_limits)) {
+  for (const size_t index : tracker_.ListLaggingNodes(now - context_.state.options.heartbeat_period, resend_limits,
+                                                      includes_copies_behind)) {
     streams_[index]->GetLoop().Post([stream = streams_[index].get()] { stream->ResendIfIdle(); });
   }
 }

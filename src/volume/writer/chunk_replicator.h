@@ -107,6 +107,7 @@ class ChunkReplicator : protected AppendStream::Owner {
   // Indexed by Node::index. Null for another replicator's node.
   std::vector<std::unique_ptr<AppendStream>> streams_;
   TimePoint last_resend_time_;
+  TimePoint last_full_resend_time_;
 };
 
 }  // namespace hexad::volume

@@ -10,9 +10,11 @@
 namespace hexad::volume {
 namespace {
 
-// Log nodes deliver a batch well within this time. After it, the writer builds the chunks in case it must send them,
-// which bounds what a takeover or a reconnection has to build at once.
+// Log nodes deliver a batch well within this time. After it, the writer builds the chunks that still lack a write
+// quorum, and resends only those. That bounds what a reconnection has to build at once.
 constexpr Duration kMaxDeferral = 500ms;
+// Each dispatch does that for at most this many earlier batches, so that a large inherited log delays no new batch.
+constexpr size_t kMaxOverdueBuildCount = 3;
 
 }  // namespace
 
@@ -88,7 +90,14 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
   std::vector<std::vector<Delivery>> deliveries(loops.size());
   size_t message_count = 0;
   bool has_subscriber = false;
+  std::vector<ChunkRange> sent_locations;
   std::unique_lock lock(dispatch_mutex_);
+  // Most copies have an inherited batch already.
+  const bool is_inherited = batch->end.GetEpoch() < context_.volume_epoch.epoch();
+  const auto has_chunk = [&](const Node& node, SegmentId segment) {
+    const std::unique_lock acknowledgement_lock = LockWithSpinning(mutex_);
+    return tracker_.GetAcknowledgedLsn(segment, node) >= batch->end;
+  };
   for (const ChunkRange& location : batch->chunks) {
     for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
       auto& [node, stream, dispatched_lsn] = destinations_[node_index];
@@ -98,11 +107,13 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
         continue;
       }
       // Its next connection starts with the missing chunks, and the tracker has this batch.
-      if (batch->deferred_chunks != nullptr && !stream->IsConnected()) {
+      if (batch->deferred_chunks != nullptr &&
+          (!stream->IsConnected() || (is_inherited && has_chunk(*node, location.segment)))) {
         dispatched_lsn = batch->end;
         continue;
       }
       deliveries[node->loop_index].push_back({stream, &location});
+      if (batch->deferred_chunks != nullptr) sent_locations.push_back(location);
       if (std::exchange(dispatched_lsn, batch->end) != batch->end &&
           (!stream->IsRelayed() || std::exchange(relayed_lsns_[node->relay_group_index], batch->end) != batch->end)) {
         ++message_count;
@@ -110,30 +121,33 @@ size_t DataReplicator::SendBatch(const BatchPointer& batch) {
     }
   }
   if (has_subscriber) RetainBatch(batch);
-  if (batch->deferred_chunks != nullptr) deferred_batches_.push_back(batch);
   lock.unlock();
+  batch->BuildChunks(sent_locations);
   for (size_t index = 0; index < loops.size(); ++index) {
     if (deliveries[index].empty()) continue;
-    if (batch->deferred_chunks != nullptr) batch->deferred_chunks->BuildChunks();
     loops[index]->Post([batch, deliveries = std::move(deliveries[index])] {
       for (const Delivery& delivery : deliveries) delivery.stream->QueueChunk(batch->GetChunk(*delivery.chunk));
     });
   }
-  if (batch->deferred_chunks != nullptr) BuildDeferredChunks(GetTime() - kMaxDeferral);
+  if (batch->deferred_chunks != nullptr) {
+    deferred_batches_.push_back(batch);
+    BuildOverdueChunks();
+  }
   return message_count;
 }
 
-void DataReplicator::BuildDeferredChunks(TimePoint max_append_time) {
-  std::vector<BatchPointer> batches;
-  std::unique_lock lock(dispatch_mutex_);
-  for (; !deferred_batches_.empty(); deferred_batches_.pop_front()) {
-    BatchPointer batch = deferred_batches_.front().lock();
+void DataReplicator::BuildOverdueChunks() {
+  const TimePoint max_append_time = GetTime() - kMaxDeferral;
+  for (size_t count = 0; count < kMaxOverdueBuildCount && !deferred_batches_.empty(); deferred_batches_.pop_front()) {
+    const BatchPointer batch = deferred_batches_.front().lock();
     if (batch == nullptr) continue;
-    if (batch->append_time > max_append_time) break;
-    batches.push_back(std::move(batch));
+    if (batch->append_time > max_append_time) return;
+    std::unique_lock lock = LockWithSpinning(mutex_);
+    const std::vector<ChunkRange> locations = tracker_.NarrowBatch(batch->end);
+    lock.unlock();
+    batch->BuildChunks(locations);
+    ++count;
   }
-  lock.unlock();
-  for (const BatchPointer& batch : batches) batch->deferred_chunks->BuildChunks();
 }
 
 void DataReplicator::RetainBatch(const BatchPointer& batch) {
@@ -167,22 +181,28 @@ void DataReplicator::SelectDistributors(std::span<const Node* const> candidates)
 }
 
 void DataReplicator::SendRetainedChunks(std::span<const Lsn> after_lsns) {
-  std::map<size_t, std::vector<std::pair<const Batch*, const ChunkRange*>>> chunks_by_node;
+  std::map<size_t, std::vector<ChunkSelection>> selections_by_node;
   for (const BatchPointer& batch : retained_batches_) {
     for (const ChunkRange& location : batch->chunks) {
       for (const uint32_t node_index : segment_node_indexes_[location.segment]) {
-        if (batch->end > after_lsns[node_index]) chunks_by_node[node_index].emplace_back(batch.get(), &location);
+        if (batch->end <= after_lsns[node_index]) continue;
+        std::vector<ChunkSelection>& selections = selections_by_node[node_index];
+        if (selections.empty() || selections.back().batch != batch) selections.push_back({batch});
+        selections.back().locations.push_back(location);
       }
     }
   }
-  for (auto& [node_index, chunks] : chunks_by_node) {
+  for (auto& [node_index, node_selections] : selections_by_node) {
     AppendStream& stream = *destinations_[node_index].stream;
-    stream.GetLoop().Post([&stream, chunks = std::move(chunks), batches = retained_batches_] {
-      for (const auto& [batch, location] : chunks) {
-        // With few nodes, they can exceed a queue.
-        const std::string_view chunk = batch->GetChunk(*location);
-        stream.RaiseQueueLimit(chunk.size());
-        stream.QueueChunk(chunk);
+    stream.GetLoop().Post([&stream, selections = std::move(node_selections)] {
+      for (const auto& [batch, locations] : selections) {
+        batch->BuildChunks(locations);
+        for (const ChunkRange& location : locations) {
+          // With few nodes, they can exceed a queue.
+          const std::string_view chunk = batch->GetChunk(location);
+          stream.RaiseQueueLimit(chunk.size());
+          stream.QueueChunk(chunk);
+        }
       }
     });
   }
@@ -195,11 +215,18 @@ void DataReplicator::SetSiteDown(bool is_site_down) {
 }
 
 std::optional<Lsn> DataReplicator::CollectMissingChunks(const Node& node, Lsn after_lsn, std::string& output) {
+  std::unique_lock lock(mutex_);
+  const std::vector<ChunkSelection> selections =
+      tracker_.ListMissingChunks(node, after_lsn, FindStream(node)->GetSubscriptionReport().GetResendLimit());
   // Reads need `mutex_`.
-  BuildDeferredChunks(kNoDeadline);
-  const std::scoped_lock lock(mutex_);
-  return tracker_.CollectMissingChunks(node, after_lsn, context_.state.options.max_queue_bytes / 2 + 1, output,
-                                       FindStream(node)->GetSubscriptionReport().GetResendLimit());
+  lock.unlock();
+  for (const auto& [batch, locations] : selections) {
+    if (output.size() > context_.state.options.max_queue_bytes / 2) return after_lsn;
+    batch->BuildChunks(locations);
+    for (const ChunkRange& location : locations) output.append(batch->GetChunk(location));
+    after_lsn = batch->end;
+  }
+  return std::nullopt;
 }
 
 MemberSet DataReplicator::GetMembersAt(const Route& route, Lsn lsn) const {

@@ -38,9 +38,8 @@ class DataReplicator final : public ChunkReplicator {
     Lsn dispatched_lsn;
   };
 
-  // Builds the chunks of the distribution batches that were begun by `max_append_time` and are still in use. Call it
-  // without a lock.
-  void BuildDeferredChunks(TimePoint max_append_time);
+  // Builds the chunks that have long lacked a write quorum. Only SendBatch calls it, without a lock.
+  void BuildOverdueChunks();
   // These need `dispatch_mutex_`.
   void RetainBatch(const BatchPointer& batch);
   void DropRetainedBatch();
@@ -65,7 +64,7 @@ class DataReplicator final : public ChunkReplicator {
   // Those that a distributor may not have delivered yet, even if they are complete. So a takeover leaves no hole.
   std::deque<BatchPointer> retained_batches_;
   size_t retained_bytes_ = 0;
-  // The distribution batches whose chunks may not have been built.
+  // The distribution batches that BuildOverdueChunks has yet to visit. Only SendBatch uses it, without a lock.
   std::deque<std::weak_ptr<const Batch>> deferred_batches_;
 };
 

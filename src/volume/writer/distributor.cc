@@ -8,20 +8,6 @@
 #include "runtime/spin_lock.h"
 
 namespace hexad::volume {
-namespace {
-
-// For a batch that an earlier writer has sealed. Also sets `ends_transaction`.
-LogOutline DecodeOutline(const Batch& batch, bool& ends_transaction) {
-  std::string buffer;
-  LogBatch log_batch;
-  DecodeValidLogBatch(batch, buffer, log_batch);
-  ends_transaction = log_batch.EndsTransaction();
-  LogOutline outline{.is_marked = log_batch.is_marked};
-  for (const auto& [segment, lsn] : log_batch.previous_chunk_ends) outline.new_segments.push_back(segment);
-  return outline;
-}
-
-}  // namespace
 
 Distributor::Distributor(const ChunkReplicator::Context& context, WriteAdmission& admission)
     : state_(context.state),
@@ -46,7 +32,7 @@ void Distributor::AddLogBatch(const BatchPointer& batch) {
   std::unique_lock lock = LockWithSpinning(mutex_);
   queue_.push_back(batch);
   lock.unlock();
-  if (!batch->outline || batch->outline->is_marked) batch_queued_.Notify();
+  if (batch->outline.is_marked || batch->end.GetEpoch() < volume_epoch_.epoch()) batch_queued_.Notify();
 }
 
 void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>& handle_dispatch) {
@@ -63,8 +49,7 @@ void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>
     queue_.pop_front();
     lock.unlock();
 
-    bool ends_transaction = source->ends_transaction;
-    LogOutline outline = source->outline ? *source->outline : DecodeOutline(*source, ends_transaction);
+    LogOutline outline = source->outline;
     log_batches.push_back(source);
     for (const SegmentId segment : outline.new_segments) {
       chunks.push_back({.segment = segment, .offset = static_cast<uint32_t>(chunks.size()), .size = 0});
@@ -74,12 +59,13 @@ void Distributor::Run(DataReplicator& replicator, const std::function<void(Lsn)>
       if (!IsCutAt(volume_epoch_, source->end) || IsBugInjected("distributor_ignores_cuts")) continue;
       RecordProbe("volume.cut_closed_distribution_batch");
     }
+    const size_t chunk_count = chunks.size();
     const auto batch = std::make_shared<Batch>(
         Batch{.end = source->end,
-              .ends_transaction = ends_transaction,
+              .ends_transaction = source->ends_transaction,
               .append_time = log_batches.front()->append_time,
               .chunks = std::exchange(chunks, {}),
-              .deferred_chunks = std::make_unique<DeferredChunks>(std::exchange(log_batches, {}))});
+              .deferred_chunks = std::make_unique<DeferredChunks>(std::exchange(log_batches, {}), chunk_count)});
     if (IsBugInjected("trim_at_mark_quorum") && batch->ends_transaction) durable_lsn_ = batch->end;
     replicator.SendBatch(batch);
     handle_dispatch(batch->end);
@@ -102,22 +88,6 @@ void Distributor::HandleCompleteBatch(const Batch& batch) {
   state_.commit_latencies.distributed.RecordLatency(GetTime() - batch.append_time);
   if (batch.ends_transaction) durable_lsn_ = std::max(GetDurableLsn(), batch.end);
   admission_.CompleteBatches(WriteAdmission::kDistributed, batch.end);
-}
-
-std::vector<BatchPointer> SplitLogBatches(std::string_view log_batches) {
-  std::vector<BatchPointer> batches;
-  while (!log_batches.empty()) {
-    const absl::StatusOr<Chunk> consumed = ConsumeChunk(log_batches);
-    HEXAD_CHECK(consumed.ok(), "{}", GetMessage(consumed.status()));
-    const Chunk& chunk = *consumed;
-    batches.push_back(
-        std::make_shared<Batch>(Batch{.end = chunk.end,
-                                      .append_time = GetTime(),
-                                      .record_bytes = std::max(chunk.body.size(), chunk.decompressed_bytes),
-                                      .encoded_chunks = std::string(chunk.encoded),
-                                      .chunks = {{kLogSegment, 0, static_cast<uint32_t>(chunk.encoded.size())}}}));
-  }
-  return batches;
 }
 
 }  // namespace hexad::volume

@@ -48,7 +48,4 @@ class Distributor {
   std::vector<SegmentLsn> unfinished_positions_;
 };
 
-// Splits the log batches that a recovery has kept.
-std::vector<BatchPointer> SplitLogBatches(std::string_view log_batches);
-
 }  // namespace hexad::volume

@@ -235,8 +235,8 @@ MemberSet DurabilityTracker::GetUnusableMembers(SegmentId segment_id) const {
   return segment.route->rule.SelectMembers([&](size_t index) { return segment.counted[index].has_failed; });
 }
 
-std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time,
-                                                     std::span<const Lsn> resend_limits) const {
+std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time, std::span<const Lsn> resend_limits,
+                                                     bool includes_copies_behind) const {
   const auto is_overdue = [&](const PendingChunk& chunk) { return chunk.batch->batch->append_time <= max_append_time; };
   std::set<size_t> node_indexes;
   for (const Segment& segment : segments_) {
@@ -247,6 +247,8 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time,
       const Acknowledgement& counted = segment.counted[index];
       const auto deferred = std::ranges::find(segment.deferred, counted.copy_id, &Acknowledgement::copy_id);
       const Lsn scl = (deferred == segment.deferred.end() ? counted : *deferred).scl;
+      // The PGCL covers inherited chunks from the start.
+      if (!includes_copies_behind && scl < segment.pgcl && segment.pgcl < segment.pending.front().end) continue;
       const auto* missing = std::ranges::upper_bound(segment.pending, scl, {}, &PendingChunk::end);
       const size_t node_index = counted.node->index;
       if (scl < end && (node_index >= resend_limits.size() || missing->end <= resend_limits[node_index])) {
@@ -257,25 +259,35 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time,
   return node_indexes;
 }
 
-std::optional<Lsn> DurabilityTracker::CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes,
-                                                           std::string& output, Lsn last_lsn) const {
-  // During a stall there can be a million pending chunks, so the loop over them reads only this compact table.
+std::vector<ChunkSelection> DurabilityTracker::ListMissingChunks(const Node& node, Lsn after_lsn, Lsn last_lsn) const {
+  // There can be a million chunks, so the loop over them reads only this compact table.
   std::vector<Lsn> scls(segments_.size(), Lsn::GetMax());
   for (size_t index = 0; index < segments_.size() && !batches_.empty(); ++index) {
     const auto* counted = std::ranges::find(segments_[index].counted, &node, &Acknowledgement::node);
     if (counted != segments_[index].counted.end()) scls[index] = counted->scl;
   }
-  const auto get_end = [](const PendingBatch& pending) { return pending.batch->end; };
-  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, get_end);
-       pending != batches_.end() && get_end(*pending) <= last_lsn; ++pending) {
-    if (output.size() >= max_bytes) return after_lsn;
-    const Batch& batch = *pending->batch;
-    for (const ChunkRange& chunk : batch.chunks) {
-      if (scls[GetIndex(chunk.segment)] < batch.end) output.append(batch.GetChunk(chunk));
-    }
-    after_lsn = batch.end;
+  std::vector<ChunkSelection> selections;
+  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, GetEnd);
+       pending != batches_.end() && GetEnd(*pending) <= last_lsn; ++pending) {
+    std::vector<ChunkRange> locations;
+    std::ranges::copy_if(
+        pending->resent_chunks ? *pending->resent_chunks : pending->batch->chunks, std::back_inserter(locations),
+        [&, end = GetEnd(*pending)](const ChunkRange& chunk) { return scls[GetIndex(chunk.segment)] < end; });
+    if (!locations.empty()) selections.push_back({pending->batch, std::move(locations)});
   }
-  return std::nullopt;
+  return selections;
+}
+
+std::vector<ChunkRange> DurabilityTracker::NarrowBatch(Lsn end) {
+  const auto pending = std::ranges::lower_bound(batches_, end, {}, GetEnd);
+  if (pending == batches_.end() || GetEnd(*pending) != end) return {};
+  std::vector<ChunkRange> locations;
+  std::ranges::copy_if(pending->batch->chunks, std::back_inserter(locations), [&](const ChunkRange& chunk) {
+    const auto& pending_chunks = segments_[GetIndex(chunk.segment)].pending;
+    return !pending_chunks.empty() && pending_chunks.front().end <= end;
+  });
+  pending->resent_chunks = locations;
+  return locations;
 }
 
 Lsn DurabilityTracker::GetAcknowledgedLsn(SegmentId segment, const Node& node) const {

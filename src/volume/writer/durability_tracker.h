@@ -24,6 +24,12 @@ bool HasTwoFullVoters(const QuorumRule& rule, MemberSet members);
 // unless the segment is the log.
 bool IsCommitQuorum(const QuorumRule& rule, MemberSet members);
 
+// Some chunks of one batch.
+struct ChunkSelection {
+  BatchPointer batch;
+  std::vector<ChunkRange> locations;
+};
+
 // Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and belongs to no loop: its
 // replicator's mutex guards it.
 //
@@ -80,14 +86,16 @@ class DurabilityTracker {
 
   // The nodes that have not acknowledged a chunk which lacks a write quorum, by Node::index. Only batches with an
   // `append_time` up to `max_append_time` count, and for a node whose index `resend_limits` has, only those up to that
-  // LSN.
-  [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time,
-                                                  std::span<const Lsn> resend_limits = {}) const;
-  // Appends, in LSN order, the chunks of untaken batches above `after_lsn` that `node` should hold and has not
-  // acknowledged. If it stops because `output` has `max_bytes`, it returns the LSN from which to continue. It
-  // omits the batches above `last_lsn`.
-  std::optional<Lsn> CollectMissingChunks(const Node& node, Lsn after_lsn, size_t max_bytes, std::string& output,
-                                          Lsn last_lsn = Lsn::GetMax()) const;
+  // LSN. A copy that also lacks a chunk with a write quorum counts only with `includes_copies_behind`.
+  [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time, std::span<const Lsn> resend_limits = {},
+                                                  bool includes_copies_behind = true) const;
+  // In LSN order, the chunks of untaken batches above `after_lsn`, up to `last_lsn`, that `node` should hold and has
+  // not acknowledged.
+  [[nodiscard]] std::vector<ChunkSelection> ListMissingChunks(const Node& node, Lsn after_lsn,
+                                                              Lsn last_lsn = Lsn::GetMax()) const;
+  // Returns the chunks of the batch that ends at `end` which lack a write quorum. ListMissingChunks omits its other
+  // chunks from now on, as it does those of a taken batch.
+  std::vector<ChunkRange> NarrowBatch(Lsn end);
   // The SCL that counts for the copy on `node`, or Lsn().
   [[nodiscard]] Lsn GetAcknowledgedLsn(SegmentId segment, const Node& node) const;
 
@@ -106,6 +114,8 @@ class DurabilityTracker {
     BatchPointer batch;
     size_t pending_chunk_count;
     size_t unreadable_chunk_count;
+    // Set by NarrowBatch.
+    std::optional<std::vector<ChunkRange>> resent_chunks;
   };
   struct PendingChunk {
     Lsn end;
@@ -127,6 +137,7 @@ class DurabilityTracker {
     absl::InlinedVector<PendingChunk, 3> pending;
   };
 
+  static Lsn GetEnd(const PendingBatch& pending) { return pending.batch->end; }
   void PrefetchSegment(SegmentId segment) const;
   static bool TryCount(Segment& segment, const Acknowledgement& acknowledgement);
   static MemberSet GetMembersAt(const Segment& segment, Lsn lsn);

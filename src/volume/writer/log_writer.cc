@@ -10,8 +10,8 @@
 
 namespace hexad::volume {
 
-LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<const BatchPointer> kept_batches,
-                     SiteSilence inherited_silence, LeadershipRounds& rounds, Callbacks callbacks)
+LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, SiteSilence inherited_silence,
+                     LeadershipRounds& rounds, Callbacks callbacks)
     : state_(state),
       rounds_(rounds),
       callbacks_(std::move(callbacks)),
@@ -40,18 +40,19 @@ LogWriter::LogWriter(VolumeState& state, const RecoveredLog& log, std::span<cons
     // Every commit passes these twice, so they should not wait for a session loop's time slice to end.
     for (EventLoop* loop : state.log_loops) state.environment.ShortenTimeSlice(*loop);
     encoder_ = std::make_unique<LogBatchEncoder>(state.options, log.log_end_lsn, log.segment_lsns);
-    log_ = std::make_unique<LogReplicator>(context_, *sealer_loop, log.log_end_lsn, kept_batches, GetCommitCallbacks());
+    log_ =
+        std::make_unique<LogReplicator>(context_, *sealer_loop, log.log_end_lsn, log.log_batches, GetCommitCallbacks());
     replicators_.push_back(log_.get());
     routes.push_back(state.topology.GetLogRoute());
     HEXAD_CHECK(routes.back() != nullptr, "the log segment is in use, but has no voters");
-    for (const BatchPointer& batch : kept_batches) {
+    for (const BatchPointer& batch : log.log_batches) {
       admission_.AddBatch(*batch, /*is_inherited=*/true);
       distributor_->AddLogBatch(batch);
     }
     // Commits need not wait until what this server knew to be readable as a replica has been distributed again.
     admission_.CompleteBatches(WriteAdmission::kReadable, state.tail_index.GetReadableLsn(state.commit_lsn.GetLsn()));
   }
-  if (IsBugInjected("inherited_batch_completes_round") && !kept_batches.empty()) {
+  if (IsBugInjected("inherited_batch_completes_round") && !log.log_batches.empty()) {
     Spawn(state.distribution_loop, [this, end = log.log_end_lsn] {
       while (GetDurableLsn() < end) Sleep(100us);
       rounds_.CompleteRound(rounds_.BeginRound());
@@ -227,7 +228,7 @@ void LogWriter::FillStatus(pb::ServerStatus& status) {
   status.set_min_read_point(min_read_point_.load().GetValue());
   status.set_transaction_count(buffer_.GetTransactionCount());
   status.set_record_count(GetLastLsn().GetCounter());
-  if (distributor_ != nullptr) status.set_distributed_lsn(GetDurableLsn().GetValue());
+  status.set_distributed_lsn(GetDistributedLsn().GetValue());
   admission_.FillStatus(status);
   pacer_.FillStatus(status);
   for (const ChunkReplicator* replicator : replicators_) replicator->FillStatus(status);

@@ -30,10 +30,10 @@ class LogWriter {
     std::function<void(const Node&)> handle_fence;
   };
 
-  // Adopts the topology's routes. `kept_batches` are `log.log_batches`, which it distributes again. Each batch that it
+  // Adopts the topology's routes. It distributes `log.log_batches` again. Each batch that it
   // seals is one of the `rounds`. A node's silence continues from `inherited_silence` until the node answers.
-  LogWriter(VolumeState& state, const RecoveredLog& log, std::span<const BatchPointer> kept_batches,
-            SiteSilence inherited_silence, LeadershipRounds& rounds, Callbacks callbacks);
+  LogWriter(VolumeState& state, const RecoveredLog& log, SiteSilence inherited_silence, LeadershipRounds& rounds,
+            Callbacks callbacks);
 
   // Adopts the topology's new nodes and the given routes. Calls never overlap.
   void AdoptRoutes(std::vector<RoutePointer> routes);
@@ -55,6 +55,8 @@ class LogWriter {
   [[nodiscard]] Lsn GetLastLsn() const { return buffer_.GetLastLsn(); }
   // VDL.
   [[nodiscard]] Lsn GetDurableLsn() const;
+  // The same, or Lsn() without the log segment.
+  [[nodiscard]] Lsn GetDistributedLsn() const { return distributor_ == nullptr ? Lsn() : GetDurableLsn(); }
   // Suspends until the log segment holds nothing above VDL. Returns false at `deadline`. Call after StopAdmission.
   bool WaitForDistribution(TimePoint deadline);
   [[nodiscard]] bool HasUnsealedRecords() const { return sealed_lsn_.load() < GetLastLsn(); }

@@ -39,27 +39,46 @@ TEST(KnownIssueTest, DISABLED_WritesWaitForTransferOfWholeSegment) {
 
 // The log of 1 GiB and the 100 MB/s at which successors read it are both divided by kScaleDivisor. See
 // journal/bugs/large_log_tail_deposes_successors.md.
-TEST(KnownIssueTest, DISABLED_FailoverReadsWholeUndistributedLog) {
+Duration MeasureFailoverWithUndistributedLog(uint64_t seed, bool is_successor_restarted) {
   constexpr uint32_t kScaleDivisor = 256;
   ClusterConfiguration configuration = CreateConfiguration();
   configuration.node_counts.fill(2);
   configuration.log_nodes_per_site = 3;
-  ExpectRequirement([&](uint64_t seed, bool is_distribution_stalled) {
-    return RunWithEngines(seed, configuration, {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
-      Scenario::CutPower(scenario.GetControllers());
-      Scenario::CutPower(scenario.ListNodesInSite("c"));
-      if (is_distribution_stalled) scenario.GetMachine("a0").Pause();
-      for (size_t bytes = 0; bytes < configuration.volume.max_undistributed_bytes / kScaleDivisor;
-           bytes += kContentBytes) {
-        EXPECT_EQ(engines[0].Commit(CreateTransaction(scenario, 1), 10s), absl::OkStatus());
-      }
-      Sleep(1s);
-      scenario.GetSimulator().GetNetwork().LimitBandwidth({&engines[1].GetMachine()}, 100'000'000 / kScaleDivisor);
-      engines[0].GetMachine().CutPower();
-      const TimePoint failure_time = GetTime();
-      EXPECT_TRUE(WaitUntil([&] { return engines[1].IsPromoted(); }, 120s));
-      return GetTime() - failure_time <= 5s;
-    });
+  configuration.volume.replica_backlog_bytes /= kScaleDivisor;
+  Duration duration{};
+  RunWithEngines(seed, configuration, {"a", "b"}, [&](Scenario& scenario, Engines& engines) {
+    Scenario::CutPower(scenario.GetControllers());
+    Scenario::CutPower(scenario.ListNodesInSite("c"));
+    scenario.GetMachine("a0").Pause();
+    for (size_t bytes = 0; bytes < configuration.volume.max_undistributed_bytes / kScaleDivisor;
+         bytes += kContentBytes) {
+      EXPECT_EQ(engines[0].Commit(CreateTransaction(scenario, 1), 10s), absl::OkStatus());
+    }
+    if (is_successor_restarted) {
+      engines[1].GetMachine().CutPower();
+      engines.emplace_back(scenario, "engine-b2", "b");
+    }
+    Sleep(1s);
+    scenario.GetSimulator().GetNetwork().LimitBandwidth({&engines.back().GetMachine()}, 100'000'000 / kScaleDivisor);
+    engines[0].GetMachine().CutPower();
+    const TimePoint failure_time = GetTime();
+    EXPECT_TRUE(WaitUntil([&] { return engines.back().IsPromoted(); }, 120s));
+    EXPECT_EQ(engines.back().CommitMarker('b'), absl::OkStatus());
+    duration = GetTime() - failure_time;
+    return true;
+  });
+  return duration;
+}
+
+TEST(UndistributedLogTest, ReplicaRetainsItAndReadsNoneInItsRecovery) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    EXPECT_LT(MeasureFailoverWithUndistributedLog(seed, /*is_successor_restarted=*/false) / 1ms, 2000);
+  }
+}
+
+TEST(KnownIssueTest, DISABLED_FailoverReadsWholeUndistributedLog) {
+  ExpectRequirement([](uint64_t seed, bool is_successor_restarted) {
+    return MeasureFailoverWithUndistributedLog(seed, is_successor_restarted) <= 5s;
   });
 }
 

@@ -1,5 +1,6 @@
 hexad_add_test(volume_test
   SOURCES
+    deferred_chunks_test.cc
     failover/tail_analysis_test.cc
     reader/batch_reader_test.cc
     reader/slow_nodes_test.cc

@@ -119,24 +119,37 @@ TEST_F(DurabilityTrackerTest, IgnoresAnAcknowledgementOnAnotherNodesStream) {
   EXPECT_EQ(GetCompleteCounter(), 1);
 }
 
-TEST_F(DurabilityTrackerTest, CollectsOnlyTheChunksThatANodeLacks) {
-  for (uint64_t counter = 1; counter <= 4; ++counter) AddBatch(counter, counter % 2);
-  Acknowledge({0}, 1, 1);
-  std::string member_chunks;
-  std::string other_chunks;
-  tracker_.CollectMissingChunks(GetNode(0), Lsn(), SIZE_MAX, member_chunks);
-  tracker_.CollectMissingChunks(GetNode(2), Lsn(), SIZE_MAX, other_chunks);
-  EXPECT_EQ(member_chunks, "234");
-  EXPECT_EQ(other_chunks, "");
+std::string JoinChunks(std::span<const ChunkSelection> selections) {
+  std::string chunks;
+  for (const auto& [batch, locations] : selections) {
+    for (const ChunkRange& location : locations) chunks += batch->GetChunk(location);
+  }
+  return chunks;
 }
 
-TEST_F(DurabilityTrackerTest, CollectsALongBacklogInPieces) {
-  for (uint64_t counter = 1; counter <= 3; ++counter) AddBatch(counter, 0);
-  std::string first_piece;
-  std::string last_piece;
-  EXPECT_EQ(tracker_.CollectMissingChunks(GetNode(0), Lsn(), 2, first_piece), Lsn(2, 2));
-  EXPECT_EQ(tracker_.CollectMissingChunks(GetNode(0), Lsn(2, 2), 2, last_piece), std::nullopt);
-  EXPECT_EQ(first_piece + "," + last_piece, "12,3");
+TEST_F(DurabilityTrackerTest, ListsOnlyTheChunksThatANodeLacks) {
+  for (uint64_t counter = 1; counter <= 4; ++counter) AddBatch(counter, counter % 2);
+  Acknowledge({0}, 1, 1);
+  EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(0), Lsn())), "234");
+  EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(0), Lsn(2, 2), Lsn(2, 3))), "3");
+  EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(2), Lsn())), "");
+}
+
+TEST_F(DurabilityTrackerTest, NarrowedBatchOmitsItsChunksWithAWriteQuorum) {
+  for (uint64_t counter = 1; counter <= 4; ++counter) AddBatch(counter, counter % 2);
+  Acknowledge({4, 5, 8, 9}, 0, 2);
+  EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(0), Lsn())), "1234");
+  EXPECT_EQ(tracker_.NarrowBatch(Lsn(2, 1)).size(), 1);
+  EXPECT_EQ(tracker_.NarrowBatch(Lsn(2, 2)).size(), 0);
+  EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(0), Lsn())), "134");
+}
+
+TEST_F(DurabilityTrackerTest, CopyBehindPgclLagsOnlyOnRequest) {
+  for (uint64_t counter = 1; counter <= 2; ++counter) AddBatch(counter, 0);
+  Acknowledge({0, 1, 4}, 0, 2);
+  Acknowledge({5}, 0, 1);
+  EXPECT_EQ(tracker_.ListLaggingNodes(kNoDeadline), std::set<size_t>({5, 8, 9}));
+  EXPECT_EQ(tracker_.ListLaggingNodes(kNoDeadline, {}, /*includes_copies_behind=*/false), std::set<size_t>({5}));
 }
 
 TEST_F(DurabilityTrackerTest, ReadableBatchIsInTwoSitesUnlessOneSuffices) {
