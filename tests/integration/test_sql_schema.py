@@ -6,6 +6,7 @@ HEXAD_SCHEMA_SEEDS=FIRST:COUNT chooses the seeds.
 import os
 import pathlib
 
+import psycopg
 import pytest
 from psycopg import pq
 
@@ -112,3 +113,8 @@ def test_random_value_expressions_match_postgres(clients, seed):
     responses = [compare_responses(clients, generator.generate_statement(), is_prepared=index % 2 == 0)
                  for index in range(STATEMENTS_PER_SEED)]
     assert sum(response.sql_state is None for response in responses) > STATEMENTS_PER_SEED / 2
+
+
+def test_refusal_of_a_generated_column_names_the_feature(cluster):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="a generated column"):
+        cluster.open_connection().execute("CREATE TABLE sums (base int, total int GENERATED ALWAYS AS (base) STORED)")

@@ -79,6 +79,8 @@ void CheckConstraintSyntax(const ast::Constraint& constraint) {
       break;
     case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
       return RejectFeatureIf(constraint.n_fk_del_set_cols > 0, "a list of columns after SET NULL or SET DEFAULT");
+    case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
+      RejectFeature("a generated column (GENERATED ALWAYS AS ... STORED)");
     default:
       RejectFeature("constraint " + FormatEnumerator(pg_query__constr_type__descriptor, constraint.contype, "CONSTR_"));
   }

@@ -148,6 +148,7 @@ void WaitUntilWritable(const ClusterDirectory& cluster, ClusterClient& client, s
   for (ProgressReporter progress;; Sleep(2 * kPollPeriod)) {
     local_cluster.CheckProcessesRunning(local_cluster.ListAllProcesses());
     const StatusReport report = FetchStatusReport(client, /*include_segments=*/false);
+    if (const std::string errors = client.DescribeVersionErrors(); !errors.empty()) throw CommandError("{}", errors);
     const std::string refusal = DescribeWriteRefusal(cluster, report);
     if (refusal.empty()) return;
     const pb::ClusterStatus::Restore& restore = report.GetStorageStatus().restore();

@@ -86,6 +86,8 @@ TEST(StatusWaitTest, RebuildingWaitsForAController) {
   StatusReport report = CreateReport("vvveee");
   report.surveyed_storage = std::exchange(report.cluster, std::nullopt);
   EXPECT_THAT(GetFirstLine(report), HasSubstr("`hexad local start controller`"));
+  report.is_local = false;
+  EXPECT_THAT(GetFirstLine(report), HasSubstr("`systemctl start hexad-controller@NAME` for each [[controller]] table"));
 }
 
 TEST(StatusWaitTest, GrowthWaitsForAController) {
