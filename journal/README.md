@@ -64,6 +64,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [One round of reads for each data dependency](decisions/read_rounds.md)
 - [The redo format](decisions/redo_format.md)
 - [The replica stream: direct or forwarded](decisions/replica_stream.md)
+- [Replicas that prefetch the log](decisions/replica_prefetch.md)
 - [Hot row locks and large commits](decisions/row_locks.md)
 - [Deferred locks across round trips](decisions/deferred_locks.md)
 - [Running etcd: identities and startup](decisions/running_etcd.md)

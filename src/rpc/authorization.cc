@@ -33,8 +33,8 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.FetchDeltaRequest", kStorage | kArchiver},
     Permission{"hexad.pb.FetchPagesRequest", kStorage},
     Permission{"hexad.pb.FetchPageVersionRequest", kStorage},
-    // A node can read the same log with ReadTailRequest.
-    Permission{"hexad.pb.OpenChunkStream", kStorage},
+    // Both can read the same log with ReadTailRequest.
+    Permission{"hexad.pb.OpenChunkStream", kStorage | kServer},
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer | kArchiver},

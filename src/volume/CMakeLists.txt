@@ -36,7 +36,9 @@ hexad_add_library(volume
     reader/read_targets.cc
     relay_assignment.cc
   replica/forwarding_tree.cc
+    replica/log_prefetcher.cc
     replica/log_service.cc
+    replica/prefetch_tracker.cc
     replica/redo_backlog.cc
     replica/redo_follower.cc
     replica/redo_publisher.cc

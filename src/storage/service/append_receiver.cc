@@ -153,7 +153,7 @@ absl::Status AppendReceiver::ProcessTargets(std::string_view payload) {
 absl::Status AppendReceiver::ProcessChunks(std::string_view payload) {
   HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
   store_.GetEpochs().AdvanceReadPoints(frame.durable_lsn, frame.min_read_point, frame.pinned_snapshots);
-  distributor_.GetForwarder().ForwardBatches(epoch_, frame.chunks);
+  distributor_.GetForwarder().ForwardBatches(epoch_, LogForwarder::Sender::kWriter, frame.chunks);
   distributor_.AddLogBatches(frame.chunks);
   return ingester_.IngestChunks(frame.chunks);
 }

@@ -76,7 +76,7 @@ absl::Status ChunkSubscription::ReceiveFrames() {
     if (!frame.chunks.empty()) {
       RecordProbe(store_.GetOptions().is_log_node ? "storage.forwarded_log_batch" : "storage.chunks_from_distributor");
     }
-    forwarder.RecordArrival(frame.chunks);
+    forwarder.ForwardBatches(epoch_, LogForwarder::Sender::kLogNode, frame.chunks);
     distributor_.AddLogBatches(frame.chunks);
     HEXAD_RETURN_IF_ERROR(ingester_.IngestChunks(frame.chunks));
     frames_.emplace_back(wal.GetAppendPosition(), frame.delivered_lsn);

@@ -26,7 +26,7 @@ void LogDistributor::AddHandlers(RpcServer& server) {
                        "the request is for epoch {}, but the node is in epoch {}", request.epoch(), epochs_.GetEpoch());
     }
     if (std::ranges::count(request.segments(), kLogSegment) > 0) {
-      forwarder_.ServeSubscriber(request.epoch(), channel);
+      forwarder_.ServeSubscriber(request, channel);
       return absl::OkStatus();
     }
     absl::Status status;

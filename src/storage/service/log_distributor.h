@@ -25,7 +25,7 @@ class LogDistributor {
   LogDistributor(const EpochState& epochs, EventLoop& loop) : epochs_(epochs), loop_(loop) {}
 
   void AddHandlers(RpcServer& server);
-  // It serves the subscribers that are log nodes.
+  // It serves the subscribers that are log nodes or replicas.
   [[nodiscard]] LogForwarder& GetForwarder() { return forwarder_; }
   [[nodiscard]] bool HasSubscribers() const { return stream_count_ > 0; }
   // Both pass on what the writer of the node's epoch has sent. The first ignores `chunks` while nobody subscribes.

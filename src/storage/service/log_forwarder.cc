@@ -16,8 +16,8 @@ constexpr size_t kMaxUnsentBytes = size_t{16} << 20;
 
 }  // namespace
 
-void LogForwarder::ServeSubscriber(Epoch epoch, Channel& channel) {
-  const auto subscriber = subscribers_.emplace(subscribers_.end(), epoch, channel);
+void LogForwarder::ServeSubscriber(const pb::OpenChunkStream& request, Channel& channel) {
+  const auto subscriber = subscribers_.emplace(subscribers_.end(), request.epoch(), request.is_replica(), channel);
   // It confirms the subscription.
   QueueFrame({}, *subscriber);
   Event receiver_finished;
@@ -35,13 +35,13 @@ void LogForwarder::ServeSubscriber(Epoch epoch, Channel& channel) {
   subscribers_.erase(subscriber);
 }
 
-void LogForwarder::ForwardBatches(Epoch epoch, std::string_view chunks) {
+void LogForwarder::ForwardBatches(Epoch epoch, Sender sender, std::string_view chunks) {
   if (chunks.empty()) return;
   RecordArrival(chunks);
   for (Subscriber& subscriber : subscribers_) {
     if (subscriber.has_ended || subscriber.epoch != epoch || subscriber.channel.GetQueuedBytes() > kMaxUnsentBytes) {
       EndStream(subscriber);
-    } else {
+    } else if (sender == Sender::kWriter || subscriber.is_replica) {
       QueueFrame(chunks, subscriber);
     }
   }

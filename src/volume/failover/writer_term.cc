@@ -86,7 +86,10 @@ void WriterTerm::PrepareTailIndex(const pb::VolumeEpoch& volume_epoch, std::span
 
 void WriterTerm::OpenLog(const RecoveredLog& log) {
   state_.commit_lsn.Raise(GetOpenedLsn(log.volume_epoch));
-  publisher_ = std::make_unique<RedoPublisher>(state_, backlog_, [this] { return log_writer_->GetDistributedLsn(); });
+  publisher_ = std::make_unique<RedoPublisher>(
+      state_, backlog_,
+      RedoPublisher::Callbacks{.get_distributed_lsn = [this] { return log_writer_->GetDistributedLsn(); },
+                               .list_prefetch_sources = [this] { return log_writer_->ListPrefetchSources(); }});
   const auto handle_fence = [this](const Node& node) { Depose(fmt::format("{} is in a newer epoch", node.name)); };
   rounds_ = std::make_unique<LeadershipRounds>(
       state_, claim_.writer_token(), log.volume_epoch.epoch(),

@@ -7,6 +7,7 @@
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
+#include "volume/replica/prefetch_tracker.h"
 
 namespace hexad::volume {
 namespace {
@@ -122,7 +123,7 @@ Lsn RedoBacklog::GetEndBefore(const EntryIterator& entry) const {
 }
 
 absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration frame_interval,
-                                   absl::FunctionRef<bool()> should_stop) {
+                                   absl::FunctionRef<bool()> should_stop, PrefetchTracker* prefetch_tracker) {
   // Ahead of `position` while a transaction that spans frames is being sent.
   Lsn sent_lsn = position;
   std::vector<BatchPointer> batches;
@@ -151,9 +152,16 @@ absl::Status RedoBacklog::SendRedo(Channel& channel, Lsn position, Duration fram
     lock.unlock();
 
     const TimePoint send_time = GetTime();
+    if (prefetch_tracker != nullptr && !batches.empty()) prefetch_tracker->WaitForReport(*batches.back());
     std::string& output = channel.BeginFrame();
     AppendFrameHeader(position, cut.value_or(tail_index_.GetReadableLsn(position)), output);
-    for (const BatchPointer& batch : batches) output.append(batch->encoded_chunks);
+    for (const BatchPointer& batch : batches) {
+      if (prefetch_tracker != nullptr) {
+        prefetch_tracker->AppendBatch(*batch, output);
+      } else {
+        output.append(batch->encoded_chunks);
+      }
+    }
     channel.EndFrame();
     batches.clear();
     sent_bytes_ += channel.GetQueuedBytes();

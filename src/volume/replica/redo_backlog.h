@@ -14,6 +14,8 @@
 
 namespace hexad::volume {
 
+class PrefetchTracker;
+
 // No backlog retains durable redo that is older.
 inline constexpr Duration kMaxBacklogAge = 60s;
 
@@ -62,8 +64,9 @@ class RedoBacklog {
 
   // Sends the durable batches that end after `position`, in frames at least `frame_interval` apart unless they are
   // full. Returns an error when the stream fails or falls behind. Returns OK, without suspending again, once
-  // `should_stop` has returned true; that is called after each frame.
-  absl::Status SendRedo(Channel& channel, Lsn position, Duration frame_interval, absl::FunctionRef<bool()> should_stop);
+  // `should_stop` has returned true; that is called after each frame. `prefetch_tracker` may be null.
+  absl::Status SendRedo(Channel& channel, Lsn position, Duration frame_interval, absl::FunctionRef<bool()> should_stop,
+                        PrefetchTracker* prefetch_tracker = nullptr);
   [[nodiscard]] size_t GetMaxBytes() const { return max_bytes_; }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
 

@@ -149,6 +149,8 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   HEXAD_RETURN_IF_ERROR(attachment->writer->ReceiveMessage(reply, GetTime() + options.silence_timeout));
   HEXAD_ASSIGN_OR_RETURN(std::vector<TailIndex::Range> tail, ReceiveTail(*attachment->writer, reply, options));
   HEXAD_RETURN_IF_ERROR(Attach(reply, std::move(tail)));
+  attachment->prefetcher = std::make_shared<LogPrefetcher>(
+      state_, request.epoch(), [&wakeup = attachment->reporter_wakeup] { wakeup.Notify(); });
   RunConcurrently(2, 2, [&](size_t index) {
     attachment->Fail(index == 0 ? SendReports(*attachment, request.epoch()) : ReceiveFromWriter(attachment));
   });
@@ -161,7 +163,8 @@ void RedoFollower::Attachment::Fail(const absl::Status& cause) {
   status.Update(cause);
   writer->Close();
   LeaveForwarder();
-  report_due.Notify();
+  prefetcher->Stop();
+  reporter_wakeup.Notify();
 }
 
 void RedoFollower::Attachment::LeaveForwarder() {
@@ -189,9 +192,23 @@ absl::Status RedoFollower::SendReports(Attachment& attachment, Epoch epoch) {
     if (state_.metadata.GetView()->volume->volume_epoch().epoch() != epoch) {
       return absl::AbortedError("it has been deposed");
     }
-    attachment.report_due.Wait(now + options.max_forwarding_lag / 2);
+    HEXAD_RETURN_IF_ERROR(ReportPrefetchedRanges(attachment, now + options.max_forwarding_lag / 2));
   }
   return attachment.status;
+}
+
+absl::Status RedoFollower::ReportPrefetchedRanges(Attachment& attachment, TimePoint deadline) const {
+  while (attachment.status.ok() && !std::exchange(attachment.is_report_due, false) && GetTime() < deadline) {
+    const pb::PrefetchedRange& range = attachment.prefetcher->GetRange();
+    if (std::exchange(attachment.reported_prefetch_end, range.end_lsn()) == range.end_lsn()) {
+      attachment.reporter_wakeup.Wait(deadline);
+      continue;
+    }
+    pb::ReplicaReport report;
+    *report.mutable_prefetched_range() = range;
+    HEXAD_RETURN_IF_ERROR(attachment.writer->SendMessage(report, GetTime() + state_.options.silence_timeout));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RedoFollower::ReceiveFromWriter(const std::shared_ptr<Attachment>& attachment) {
@@ -207,6 +224,7 @@ absl::Status RedoFollower::ReceiveFromWriter(const std::shared_ptr<Attachment>& 
       backlog_.SetDistributedLsn(source.distributed_lsn() == 0 ? Lsn::GetMax()
                                                                : Lsn::FromValue(source.distributed_lsn()));
     }
+    if (attachment->status.ok()) attachment->prefetcher->SetSource(source.prefetch_source());
     if (source.forwarder_address() == attachment->forwarder_address) continue;
     const std::scoped_lock lock(delivery_mutex_);
     HEXAD_RETURN_IF_ERROR(attachment->status);
@@ -252,13 +270,14 @@ void RedoFollower::ReceiveFromForwarder(Attachment& attachment, uint64_t source_
 }
 
 absl::Status RedoFollower::HandleFrame(Attachment& attachment, uint64_t source_number, std::string_view payload) {
-  HEXAD_ASSIGN_OR_RETURN(const AppendFrame frame, ParseAppendFrame(payload));
+  HEXAD_ASSIGN_OR_RETURN(AppendFrame frame, ParseAppendFrame(payload));
   const std::scoped_lock lock(delivery_mutex_);
   if (is_stopped_) return absl::CancelledError("stopped");
   if (attachment.source_number != source_number) return absl::OkStatus();
   if (!attachment.status.ok()) return attachment.status;
   const TimePoint start_time = GetTime();
   const Lsn old_position = state_.commit_lsn.GetLsn();
+  HEXAD_ASSIGN_OR_RETURN(frame.chunks, attachment.prefetcher->ResolveReferences(frame.chunks));
   HEXAD_RETURN_IF_ERROR(ApplyFrame(frame));
   // At an epoch's start, that field may be a cut instead.
   if (frame.durable_lsn.GetCounter() != 0) state_.tail_index.RaiseReadableLsn(frame.min_read_point);
@@ -267,7 +286,8 @@ absl::Status RedoFollower::HandleFrame(Attachment& attachment, uint64_t source_n
   if (!frame.chunks.empty() && !incomplete_chunks_.empty()) attachment.incomplete_frame_time = now;
   if (now - attachment.report_time >= kMinReportInterval) {
     attachment.previous_position = old_position;
-    attachment.report_due.Notify();
+    attachment.is_report_due = true;
+    attachment.reporter_wakeup.Notify();
     // A stream that always has a further frame would otherwise delay the report indefinitely.
     Yield();
   }

@@ -10,6 +10,7 @@
 
 #include "protocol/append_frame.h"
 #include "protocol/server.pb.h"
+#include "volume/replica/log_prefetcher.h"
 #include "volume/replica/redo_backlog.h"
 #include "volume/volume.h"
 #include "volume/volume_state.h"
@@ -76,7 +77,12 @@ class RedoFollower {
     // Rises with each change of the source. A frame from an earlier source is discarded.
     uint64_t source_number = 0;
 
-    Event report_due;
+    std::shared_ptr<LogPrefetcher> prefetcher;
+
+    // Notified when `is_report_due` is set, and when the prefetched range changes.
+    Event reporter_wakeup;
+    bool is_report_due = false;
+    uint64_t reported_prefetch_end = 0;
     TimePoint report_time;
     // The position before the last frame, and the time spent on frames since the last report.
     Lsn previous_position;
@@ -87,6 +93,8 @@ class RedoFollower {
   void CheckForWriterExit(const pb::VolumeRecord& volume);
   absl::Status FollowWriter(const pb::VolumeRecord& volume);
   absl::Status SendReports(Attachment& attachment, Epoch epoch);
+  // Returns at `deadline`, or when a whole report is due.
+  absl::Status ReportPrefetchedRanges(Attachment& attachment, TimePoint deadline) const;
   absl::Status ReceiveFromWriter(const std::shared_ptr<Attachment>& attachment);
   // These two return once the source has changed from `source_number`; the second also when its stream fails.
   void FollowForwarder(Attachment& attachment, uint64_t source_number);

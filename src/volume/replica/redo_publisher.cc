@@ -19,10 +19,10 @@ constexpr int kTailFrameTimeoutCount = 8;
 
 }  // namespace
 
-RedoPublisher::RedoPublisher(VolumeState& state, RedoBacklog& backlog, std::function<Lsn()> get_distributed_lsn)
+RedoPublisher::RedoPublisher(VolumeState& state, RedoBacklog& backlog, Callbacks callbacks)
     : state_(state),
       backlog_(backlog),
-      get_distributed_lsn_(std::move(get_distributed_lsn)),
+      callbacks_(std::move(callbacks)),
       tree_(state.options, std::bind_front(&RedoPublisher::ComputeLag, this)) {}
 
 absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Channel& channel) {
@@ -31,6 +31,7 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
   absl::Status status = SendAttachment(channel, std::move(attachment));
   if (status.ok()) {
     spdlog::info("replica {:?} attached at LSN {}", request.replica(), position);
+    PrefetchTracker prefetch_tracker(request.site());
     Event source_changed;
     const auto handle_source_change = [&] {
       source_changed.Notify();
@@ -40,7 +41,8 @@ absl::Status RedoPublisher::ServeReplica(const pb::OpenRedoStream& request, Chan
     ForwardingTree::Member& member = tree_.AddMember(request, position, handle_source_change, GetTime());
     lock.unlock();
     RunConcurrently(2, 2, [&](size_t index) {
-      status.Update(index == 0 ? ReceiveReports(channel, member) : SendFrames(channel, member, source_changed));
+      status.Update(index == 0 ? ReceiveReports(channel, member, prefetch_tracker)
+                               : SendFrames(channel, member, prefetch_tracker, source_changed));
       channel.Close();
       handle_source_change();
     });
@@ -87,12 +89,20 @@ absl::Status RedoPublisher::SendAttachment(Channel& channel, Attachment attachme
   return absl::OkStatus();
 }
 
-absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed) {
+absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::Member& member,
+                                       PrefetchTracker& prefetch_tracker, Event& source_changed) {
   pb::RedoSource source;
   TimePoint heartbeat_time;
   const auto queue_heartbeat = [&] {
     heartbeat_time = GetTime() + state_.options.heartbeat_period;
-    source.set_distributed_lsn(get_distributed_lsn_().GetValue());
+    source.set_distributed_lsn(callbacks_.get_distributed_lsn().GetValue());
+    source.clear_prefetch_source();
+    if (const Node* node = prefetch_tracker.SelectSource(
+            source.forwarder_address().empty() ? callbacks_.list_prefetch_sources() : std::vector<const Node*>(),
+            GetTime())) {
+      source.mutable_prefetch_source()->set_name(node->name);
+      source.mutable_prefetch_source()->set_address(node->GetClient()->GetAddress());
+    }
     std::string& output = channel.BeginFrame();
     AppendControlHeader(output);
     source.AppendToString(&output);
@@ -115,7 +125,8 @@ absl::Status RedoPublisher::SendFrames(Channel& channel, const ForwardingTree::M
     if (is_forwarded) {
       source_changed.Wait(heartbeat_time);
     } else {
-      HEXAD_RETURN_IF_ERROR(backlog_.SendRedo(channel, position, kMinFrameInterval, /*should_stop=*/handle_frame));
+      HEXAD_RETURN_IF_ERROR(
+          backlog_.SendRedo(channel, position, kMinFrameInterval, /*should_stop=*/handle_frame, &prefetch_tracker));
     }
   }
 }
@@ -127,11 +138,16 @@ Duration RedoPublisher::ComputeLag(Lsn position) const {
   return now - backlog_.FindArrivalTime(position).value_or(now);
 }
 
-absl::Status RedoPublisher::ReceiveReports(Channel& channel, ForwardingTree::Member& member) {
+absl::Status RedoPublisher::ReceiveReports(Channel& channel, ForwardingTree::Member& member,
+                                           PrefetchTracker& prefetch_tracker) {
   pb::ReplicaReport report;
   while (true) {
     HEXAD_RETURN_IF_ERROR(channel.ReceiveMessage(report, GetTime() + 2 * state_.options.silence_timeout));
     if (is_stopped_) return absl::AbortedError("this server is no longer the writer");
+    if (report.has_prefetched_range()) {
+      prefetch_tracker.HandleReport(report.prefetched_range());
+      continue;
+    }
     const TimePoint now = GetTime();
     const std::scoped_lock lock(mutex_);
     tree_.HandleReport(member, report, now);

@@ -11,6 +11,7 @@
 #include "rpc/channel.h"
 #include "volume/latency_window.h"
 #include "volume/replica/forwarding_tree.h"
+#include "volume/replica/prefetch_tracker.h"
 #include "volume/replica/redo_backlog.h"
 #include "volume/volume_state.h"
 
@@ -21,8 +22,13 @@ namespace hexad::volume {
 // Every replica attaches and reports here. ForwardingTree decides which of them get their frames here too.
 class RedoPublisher {
  public:
-  // `get_distributed_lsn` is as LogWriter::GetDistributedLsn.
-  RedoPublisher(VolumeState& state, RedoBacklog& backlog, std::function<Lsn()> get_distributed_lsn);
+  // As in LogWriter.
+  struct Callbacks {
+    std::function<Lsn()> get_distributed_lsn;
+    std::function<std::vector<const Node*>()> list_prefetch_sources;
+  };
+
+  RedoPublisher(VolumeState& state, RedoBacklog& backlog, Callbacks callbacks);
 
   // Serves one replica until the stream fails. The caller has confirmed that this server is still the writer.
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
@@ -56,14 +62,15 @@ class RedoPublisher {
   Attachment AttachReplica(const pb::OpenRedoStream& request);
   absl::Status SendAttachment(Channel& channel, Attachment attachment) const;
   // Sends redo or names a forwarder, as `member.source` says, until the stream fails.
-  absl::Status SendFrames(Channel& channel, const ForwardingTree::Member& member, Event& source_changed);
-  absl::Status ReceiveReports(Channel& channel, ForwardingTree::Member& member);
+  absl::Status SendFrames(Channel& channel, const ForwardingTree::Member& member, PrefetchTracker& prefetch_tracker,
+                          Event& source_changed);
+  absl::Status ReceiveReports(Channel& channel, ForwardingTree::Member& member, PrefetchTracker& prefetch_tracker);
   [[nodiscard]] Duration ComputeLag(Lsn position) const;
   [[nodiscard]] bool IsRecent(const Replica& replica, TimePoint now) const;
 
   VolumeState& state_;
   RedoBacklog& backlog_;
-  const std::function<Lsn()> get_distributed_lsn_;
+  const Callbacks callbacks_;
   std::atomic<bool> is_stopped_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;

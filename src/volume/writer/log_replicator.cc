@@ -15,6 +15,8 @@ constexpr int kProgressCheckCount = 4;
 constexpr int kLongPauseDelayCount = 5;
 // Forwarding ends this many `spare_duration` after the rate has fallen.
 constexpr int kForwardingDurationCount = 3;
+// Replicas prefetch from this multiple of `min_forwarded_log_rate` on. Below it, their lag matters more than the bytes.
+constexpr double kPrefetchRateFactor = 4;
 
 Lsn GetEnd(const BatchPointer& batch) { return batch->end; }
 
@@ -89,6 +91,18 @@ std::vector<const Node*> LogReplicator::ListPrimaries() const {
   const std::scoped_lock lock(mutex_);
   for (const Member& member : members_) {
     if (member.is_primary) nodes.push_back(member.node);
+  }
+  return nodes;
+}
+
+// A site's source already sends two copies.
+std::vector<const Node*> LogReplicator::ListPrefetchSources() const {
+  std::vector<const Node*> nodes;
+  const std::scoped_lock lock(mutex_);
+  if (GetTime() >= prefetch_end_time_) return nodes;
+  for (const Member& member : members_) {
+    const Node* source = sources_.GetSource(member.node->site);
+    if (member.is_eligible && source != nullptr && source != member.node) nodes.push_back(member.node);
   }
   return nodes;
 }
@@ -201,6 +215,9 @@ bool LogReplicator::MeasureRate(TimePoint now) {
     const double rate = static_cast<double>(std::exchange(rate_bytes_, 0)) / duration.count();
     if (rate >= static_cast<double>(options.min_forwarded_log_rate)) {
       forwarding_end_time_ = now + kForwardingDurationCount * options.spare_duration;
+    }
+    if (rate >= kPrefetchRateFactor * static_cast<double>(options.min_forwarded_log_rate)) {
+      prefetch_end_time_ = forwarding_end_time_;
     }
     rate_start_time_ = now;
   }

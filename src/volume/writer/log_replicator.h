@@ -25,6 +25,8 @@ class LogReplicator final : public ChunkReplicator {
   // Lets the primaries distribute the batches up to `lsn`. Each has a write quorum, and the data replicator has it.
   void ReleaseBatches(Lsn lsn);
   [[nodiscard]] std::vector<const Node*> ListPrimaries() const;
+  // The voters from which a replica may get the log. None while its rate is low.
+  [[nodiscard]] std::vector<const Node*> ListPrefetchSources() const;
 
  private:
   struct Member {
@@ -88,6 +90,7 @@ class LogReplicator final : public ChunkReplicator {
   TimePoint rate_start_time_;
   SourceSelector sources_{context_.state.options.spare_duration};
   TimePoint forwarding_end_time_ = TimePoint::min();
+  TimePoint prefetch_end_time_ = TimePoint::min();
   // The highest SCL that any member has had, and that all primaries have had.
   Lsn first_acknowledged_lsn_;
   Lsn last_acknowledged_lsn_;

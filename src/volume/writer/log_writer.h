@@ -57,6 +57,9 @@ class LogWriter {
   [[nodiscard]] Lsn GetDurableLsn() const;
   // The same, or Lsn() without the log segment.
   [[nodiscard]] Lsn GetDistributedLsn() const { return distributor_ == nullptr ? Lsn() : GetDurableLsn(); }
+  [[nodiscard]] std::vector<const Node*> ListPrefetchSources() const {
+    return log_ == nullptr ? std::vector<const Node*>() : log_->ListPrefetchSources();
+  }
   // Suspends until the log segment holds nothing above VDL. Returns false at `deadline`. Call after StopAdmission.
   bool WaitForDistribution(TimePoint deadline);
   [[nodiscard]] bool HasUnsealedRecords() const { return sealed_lsn_.load() < GetLastLsn(); }

@@ -370,5 +370,108 @@ TEST_P(LogForwardingTest, ForwardedBatchWaitsForTheWritersEarlierOnes) {
   });
 }
 
+// RunCommits writes about twice the rate from which a replica prefetches.
+class ReplicaPrefetchTest : public LogDistributionTest {
+ protected:
+  // The references, seal times and frame headers.
+  static constexpr double kMaxCopyCountToReplica = 0.05;
+
+  ReplicaPrefetchTest() { configuration_.volume.min_forwarded_log_rate = 6 * kCommitBytes; }
+
+  // The replica is in site b, so it first prefetches from that site's first voter.
+  void RunPrefetchTest(const std::function<void()>& script) {
+    RunTest([&] {
+      replica_.emplace(*scenario_, "replica", "b");
+      RunCommits(2s);
+      Scenario::CutPower(scenario_->GetControllers());
+      ASSERT_LT(MeasureCopyCountToReplica(), kMaxCopyCountToReplica);
+      script();
+      EXPECT_EQ(GetProbeCount("replica.unresolved_batch_reference"), 0);
+    });
+  }
+
+  double MeasureCopyCountToReplica() {
+    const uint64_t sent_bytes = FetchWriterStatus().replica_bytes_sent();
+    const size_t commit_count = commit_count_;
+    RunCommits(1s);
+    return static_cast<double>(FetchWriterStatus().replica_bytes_sent() - sent_bytes) /
+           static_cast<double>((commit_count_ - commit_count) * kCommitBytes);
+  }
+
+  Duration MeasureLongestLag(Duration duration) {
+    Duration longest_lag{};
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; Sleep(10ms)) {
+      EXPECT_EQ(CommitRandomPage(), absl::OkStatus());
+      const Lsn commit_lsn = writer_->GetOldestSnapshot();
+      const TimePoint commit_time = GetTime();
+      EXPECT_TRUE(WaitUntil([&] { return replica_->GetOldestSnapshot() >= commit_lsn; }, 1s, 100us));
+      longest_lag = std::max(longest_lag, GetTime() - commit_time);
+    }
+    return longest_lag;
+  }
+
+  std::optional<PageEngine> replica_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicaPrefetchTest, testing::Range<uint64_t>(1, 3));
+
+TEST_P(ReplicaPrefetchTest, StalledSourceIsReplaced) {
+  RunPrefetchTest([&] {
+    GetDistributor("b").Pause();
+    EXPECT_LT(MeasureLongestLag(4s), 15ms);
+    EXPECT_GT(GetProbeCount("volume.prefetch_report_missed"), 0);
+    EXPECT_LT(MeasureCopyCountToReplica(), kMaxCopyCountToReplica);
+    GetDistributor("b").Resume();
+  });
+}
+
+TEST_P(ReplicaPrefetchTest, ReplicaReachesNoLogNode) {
+  RunPrefetchTest([&] {
+    scenario_->SetLinksBlocked(scenario_->GetLogNodes(), {&replica_->GetMachine()}, true);
+    EXPECT_LT(MeasureLongestLag(4s), 15ms);
+    EXPECT_GT(MeasureCopyCountToReplica(), 0.95);
+    scenario_->SetLinksBlocked(scenario_->GetLogNodes(), {&replica_->GetMachine()}, false);
+    RunCommits(8s);
+    EXPECT_LT(MeasureCopyCountToReplica(), kMaxCopyCountToReplica);
+  });
+}
+
+// The replica skips the batches beyond its limit, and prefetches again once it has applied the earlier ones.
+TEST_P(ReplicaPrefetchTest, BurstExceedsTheReplicasLimit) {
+  constexpr size_t kClientCount = 32;
+  RunPrefetchTest([&] {
+    replica_->GetOptions().replica_backlog_bytes = 4 * kCommitBytes;
+    replica_->GetMachine().Kill();
+    replica_->GetMachine().Restart();
+    RunCommits(2s);
+    const uint64_t used_count = GetProbeCount("replica.used_prefetched_batch");
+    const TimePoint end_time = GetTime() + 300ms;
+    RunConcurrently(kClientCount, kClientCount, [&](size_t) {
+      for (; GetTime() < end_time; Sleep(random_.DrawDuration(0ms, 10ms)))
+        EXPECT_EQ(CommitRandomPage(1s), absl::OkStatus());
+    });
+    EXPECT_LT(MeasureLongestLag(1s), 15ms);
+    EXPECT_GT(GetProbeCount("replica.used_prefetched_batch"), used_count);
+  });
+}
+
+TEST_P(ReplicaPrefetchTest, UncommittedBatchIsNotApplied) {
+  RunPrefetchTest([&] {
+    Sleep(200ms);
+    const Lsn commit_lsn = writer_->GetOldestSnapshot();
+    const size_t record_count = replica_->GetRecordCount();
+    Machines other_sites = scenario_->GetLogNodes();
+    std::erase_if(other_sites, [](const Machine* node) { return node->site == "b"; });
+    scenario_->SetLinksBlocked({&writer_->GetMachine()}, other_sites, true);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(CommitRandomPage(500ms)));
+    EXPECT_EQ(replica_->GetOldestSnapshot(), commit_lsn);
+    EXPECT_EQ(replica_->GetRecordCount(), record_count);
+    const uint64_t used_count = GetProbeCount("replica.used_prefetched_batch");
+    scenario_->SetLinksBlocked({&writer_->GetMachine()}, other_sites, false);
+    EXPECT_TRUE(WaitUntil([&] { return replica_->GetRecordCount() > record_count; }, 5s));
+    EXPECT_GT(GetProbeCount("replica.used_prefetched_batch"), used_count);
+  });
+}
+
 }  // namespace
 }  // namespace hexad::simulation

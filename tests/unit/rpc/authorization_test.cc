@@ -90,7 +90,7 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::ReadTailRequest()), (Kinds{kStorage, kServer}));
   EXPECT_EQ(list_permitted_kinds(pb::ReadChainPointsRequest()), Kinds{kServer});
   EXPECT_EQ(list_permitted_kinds(pb::CompareCopiesRequest()), Kinds{kStorage});
-  EXPECT_EQ(list_permitted_kinds(pb::OpenChunkStream()), Kinds{kStorage});
+  EXPECT_EQ(list_permitted_kinds(pb::OpenChunkStream()), (Kinds{kStorage, kServer}));
   EXPECT_EQ(list_permitted_kinds(pb::FetchPagesRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::FetchPageVersionRequest()), Kinds{kStorage});
   EXPECT_EQ(list_permitted_kinds(pb::ServerStatusRequest()), (Kinds{kController, kServer, kOperator}));

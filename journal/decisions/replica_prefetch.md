@@ -1,0 +1,34 @@
+# Replicas that prefetch the log
+
+**Choice:** at high rates, the replica that the writer feeds gets the log batches from a log node, reports them, and gets only references from the writer.
+
+## Problem
+
+On separate machines at 835,000 row changes/s, every connection from the writer had a round trip of 16 to 23 ms, against a minimum of 1.2. Its outbound link, about 290 MB/s, was one full queue, which a
+transaction passes twice. For each row change it sent 225 bytes to log nodes, 66 to the first replica, and 30 to clients. When its host withheld cores, all added latency was between the seal and the first acknowledgement.
+
+Two guesses came first. Both were toggled on the running writer, in one closed loop each, with six periods of 1.2 s for each scheduling mode:
+
+| Guess | Thousands of row changes/s |
+|---|---|
+| BBR's window, which follows the minimum round trip, limits each stream | BBR 815, CUBIC 840, Reno 840 |
+| Threads wait in run queues while cores idle | Default 663; session threads pinned 676; and the others kept off their cores 586; `SCHED_IDLE` 537; pinned with it 648; on five cores 617; `SCHED_BATCH` 629. The host withheld 1.1 to 1.7 cores |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The replica follows a log node, and gets only the commit LSN from the writer | A stalled log node would stop all replicas until a timeout, and the replica would need rules for holes, cuts and uncommitted batches |
+| The writer sends references at once, and the replica asks for what it lacks | No further reports, but a round trip and a resend path after each fault |
+| **The writer refers only to batches that the replica has reported** | Chosen. It is a cache: the stream's order, positions and cuts are unchanged, and a miss is today's frame. It costs one small report for each batch, and a wait of up to 5 ms |
+| One site's source is fed by another site | Not built. It saves another copy, but two sites would depend on one node, which would send three copies |
+| An entropy coder after LZ4 | Not built. By count half of a ledger's redo is random, and it is a new stored format |
+
+- The source of a site already sends two copies, so the replica subscribes to one of the other two nodes. These pass forwarded batches on only to replicas, so no cycle can form.
+- A subscription that is late doubles what the replica receives. So it is dropped after a second in which most bytes were sent whole, and the pause before the next doubles up to 16 s.
+- After a missed report the writer does not wait again until the reports have caught up, so a stalled node delays one frame.
+- It starts at 32 MiB/s, about 500,000 row changes/s. Below that the link has room, and the replicas' lag has a target.
+
+## Results
+
+In the simulator, with commits of 4,000 bytes, the writer sends the replica 0.02 of the log instead of 1.0. With the log node paused, or unreachable, no commit takes 15 ms to reach the replica (`ReplicaPrefetchTest`).
