@@ -73,6 +73,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Session loops and the kernel's scheduler](decisions/session_loops.md)
 - [Cold sessions](decisions/cold_sessions.md)
 - [The session proxy](decisions/session_proxy.md)
+- [The client's machine: generator and proxy](decisions/client_side.md)
 - [The simulator](decisions/simulator.md)
 - [A site down while nodes stall](decisions/site_outage.md)
 - [Recovery and catching up on slow links](decisions/slow_links.md)

@@ -17,7 +17,7 @@ from .measurement import RunOptions, format_summary, measure_scenario
 from .sampler import record_samples
 from .scenarios import SCENARIOS
 from .table_workloads import add_workload_commands, run_workload_command
-from .variants import DIRECT, ROUTES, list_variants, parse_connection_counts
+from .variants import DEFAULT_ROUTES, DIRECT, ROUTES, list_variants, parse_connection_counts
 
 PARENT_DIRECTORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = PARENT_DIRECTORY.parent / "build/release"
@@ -86,7 +86,7 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--skip-load", action="store_true", help="keep the tables of the previous measurement")
     measure.add_argument("--replica-reads", action="store_true", help="10,000 point reads/s on each replica")
     measure.add_argument("--route", action="append", choices=ROUTES,
-                         help="may be repeated (default: both, but only direct for pooled connections)")
+                         help="may be repeated (default: direct and proxy, but only direct for pooled connections)")
     measure.add_argument("--connections", type=parse_connection_counts, action="append", default=[],
                          metavar="[VARIANT=]COUNT[,COUNT...]",
                          help="replaces the scenario's connection count; VARIANT is SYSTEM, ROUTE or SYSTEM:ROUTE")
@@ -110,7 +110,7 @@ def run_measure_command(bundle: Path, layout: Layout, systems: list[str], argume
                          arguments.floor_nodes, arguments.repeats, should_load=not arguments.skip_load,
                          live_entry_count=arguments.live_entries)
     scenario = SCENARIOS[arguments.scenario]
-    routes = list(dict.fromkeys(arguments.route or (ROUTES if scenario.pipeline_depth == 1 else [DIRECT])))
+    routes = list(dict.fromkeys(arguments.route or (DEFAULT_ROUTES if scenario.pipeline_depth == 1 else [DIRECT])))
     variants = list_variants(layout, systems, routes, scenario, dict(arguments.connections))
     with join_client_group(layout, arguments.address, arguments.client_hosts) as group:
         results = measure_scenario(bundle, layout, variants, options, group)

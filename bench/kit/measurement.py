@@ -22,7 +22,7 @@ from .client_group import ClientGroup
 from .host import FLOOR, POSTGRES, START_TIMEOUT_S, get_postgres_password, wait_for_listener
 from .layout import COPY_COUNT, KitError, Layout, Process
 from .scenarios import Scenario
-from .variants import PROXY, Variant
+from .variants import DIRECT, PROXY, SOCKET, Variant
 
 Figures = dict[str, Any]
 
@@ -132,16 +132,18 @@ class LedgerRunner:
         with contextlib.suppress(KitError):
             run_program(program, "status", directory, "--wait=10")
         dsn_arguments = []
-        if variant.route == PROXY:
+        if variant.route != DIRECT:
             dsn_arguments = [f"--proxy={process.name}" for process in processes
                              if (process.kind, process.host) == ("proxy", self.group.host)]
             if not dsn_arguments:
                 raise KitError("only a client host has a proxy; run `measure` on one, or pass --route=direct")
+        if variant.route == SOCKET:
+            dsn_arguments.append("--socket")
         options = " options=-chexad.defer_locks=on" if variant.scenario.defers_locks else ""
         self.command.append("--dsn=" + run_program(program, "dsn", directory, *dsn_arguments).strip() + options)
         if self.group.index > 0:
             return
-        commands = ("server", "storage", "proxy") if variant.route == PROXY else ("server", "storage")
+        commands = ("server", "storage", "proxy") if variant.route != DIRECT else ("server", "storage")
         self.processes = [process for process in processes if process.command in commands]
         if self.options.has_replica_reads:
             self.run_arguments += [

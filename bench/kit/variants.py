@@ -10,7 +10,9 @@ from .scenarios import Scenario
 
 DIRECT = "direct"
 PROXY = "proxy"
-ROUTES = (DIRECT, PROXY)
+SOCKET = "socket"
+DEFAULT_ROUTES = (DIRECT, PROXY)
+ROUTES = (*DEFAULT_ROUTES, SOCKET)
 # postgres_peer.sh permits 1,100.
 MAX_POSTGRES_CONNECTIONS = 1024
 
@@ -36,7 +38,9 @@ def list_variants(layout: Layout, systems: list[str], routes: list[str], scenari
     known_keys: set[str] = set()
     for system in systems:
         has_proxy = system == FLOOR or (system in layout.proxy_build_names and bool(layout.list_hosts("client")))
-        for route in routes if has_proxy else [DIRECT]:
+        # The floor's proxy has no Unix socket.
+        system_routes = dict.fromkeys(PROXY if (system, route) == (FLOOR, SOCKET) else route for route in routes)
+        for route in system_routes if has_proxy else [DIRECT]:
             keys = (f"{system}:{route}", system, *([] if system == POSTGRES else [route]), "")
             known_keys.update(keys)
             key = next((key for key in keys if key in connection_counts), "")

@@ -395,11 +395,13 @@ void AddDsnCommand(CLI::App& parent) {
     std::string proxy_name;
     const CLI::Option* proxy = nullptr;
     bool is_for_replicas = false;
+    bool uses_socket = false;
   };
   const auto options = std::make_shared<Options>();
   const auto format_dsn = [options](const ClusterDirectory& cluster) {
     if (options->proxy->count() > 0) {
-      return cluster.FormatProxyDsn(GetProxy(cluster, options->proxy_name), options->is_for_replicas);
+      return cluster.FormatProxyDsn(GetProxy(cluster, options->proxy_name), options->is_for_replicas,
+                                    options->uses_socket);
     }
     if (options->server_name.empty()) return cluster.FormatDsn();
     return cluster.FormatDsn(&cluster.GetConfig().GetProcess(ProcessKind::kServer, options->server_name));
@@ -416,6 +418,7 @@ void AddDsnCommand(CLI::App& parent) {
           ->excludes(server);
   options->proxy = proxy;
   command.add_flag("--replicas", options->is_for_replicas, "Use the proxy's read port")->needs(proxy);
+  command.add_flag("--socket", options->uses_socket, "Use the proxy's Unix socket")->needs(proxy);
 }
 
 void AddClusterCommands(CLI::App& app) {

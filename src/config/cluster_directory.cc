@@ -470,10 +470,15 @@ std::string ClusterDirectory::FormatDsn(const ProcessConfig* server) const {
                      server ? "" : " target_session_attrs=read-write");
 }
 
-std::string ClusterDirectory::FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas) const {
+std::string ClusterDirectory::FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas, bool uses_socket) const {
+  const std::filesystem::path socket_file = proxy.proxy.client_socket_file;
+  if (uses_socket && socket_file.empty()) {
+    throw CommandError("{}: proxy {} has no socket_directory", file_.string(), proxy.name);
+  }
+  const std::string host = uses_socket ? QuoteDsnValue(socket_file.parent_path()) : proxy.host;
   // The client must outlast the proxy's own wait for a server, whose error says more.
   const auto connect_timeout = std::chrono::ceil<std::chrono::seconds>(proxy.proxy.server_wait_timeout) + 5s;
-  return fmt::format("host={} port={} {}", proxy.host, is_for_replicas ? proxy.read_port : proxy.service_port,
+  return fmt::format("host={} port={} {}", host, is_for_replicas ? proxy.read_port : proxy.service_port,
                      FormatLoginParameters(connect_timeout));
 }
 

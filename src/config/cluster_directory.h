@@ -82,7 +82,7 @@ class ClusterDirectory {
   // A libpq connection string for `server`, or else one that finds the writer among all servers.
   [[nodiscard]] std::string FormatDsn(const ProcessConfig* server = nullptr) const;
   // One for the writer or, if `is_for_replicas`, for a replica, through `proxy`.
-  [[nodiscard]] std::string FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas) const;
+  [[nodiscard]] std::string FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas, bool uses_socket) const;
 
  private:
   ClusterDirectory(const Path& file, std::string text);

@@ -207,6 +207,14 @@ void ReadProxyOptions(TableReader& table, const MachineResources& machine, Proce
   options.site = process.site;
   options.client_address = FormatAddress(process.host, process.service_port);
   options.read_address = FormatAddress(process.host, process.read_port);
+  std::string socket_directory;
+  table.ReadString("socket_directory", socket_directory);
+  if (!socket_directory.empty()) {
+    if (!socket_directory.starts_with('/')) table.RejectKey("socket_directory", "expected an absolute path");
+    // The names that libpq derives from a directory and a port.
+    options.client_socket_file = fmt::format("{}/.s.PGSQL.{}", socket_directory, process.service_port);
+    options.read_socket_file = fmt::format("{}/.s.PGSQL.{}", socket_directory, process.read_port);
+  }
   // As many as a server on a like machine has session loops, so that the links divide evenly among them.
   options.thread_count = std::clamp<size_t>(machine.core_count * 3 / 4, 1, 12);
   table.ReadInteger("thread_count", options.thread_count, 1, kMaxThreadCount);

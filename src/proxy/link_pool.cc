@@ -75,6 +75,7 @@ absl::Status LinkPool::RunLink(Slot& slot) {
   request.set_proxy_id(context_.proxy_id);
   request.set_role(role_);
   request.set_max_batch_interval_us(context_.options.max_batch_interval / 1us);
+  request.set_accepts_reply_codes(true);
   absl::StatusOr<std::unique_ptr<Channel>> channel =
       OpenStream(context_.environment.GetNetwork(), server_->client.GetAddress(), request, GetTime() + kConnectTimeout);
   slot.grace_end_time = {};

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <atomic>
 
 #include "absl/cleanup/cleanup.h"
@@ -41,22 +42,30 @@ class Proxy::Service {
   Service(Environment& environment, const ProxyOptions& options) : environment_(environment), options_(options) {}
 
   absl::Status Start() {
-    Network& network = environment_.GetNetwork();
-    HEXAD_ASSIGN_OR_RETURN(client_listener_, network.Listen(options_.client_address, Security::kNone));
-    if (!options_.read_address.empty()) {
-      HEXAD_ASSIGN_OR_RETURN(read_listener_, network.Listen(options_.read_address, Security::kNone));
-      Spawn([this] { AcceptForever(*read_listener_, pb::ServerRole::REPLICA); });
-      spdlog::info("listening for clients of the replicas on {}", options_.read_address);
+    for (Endpoint& endpoint : endpoints_) {
+      if (endpoint.address.empty()) continue;
+      HEXAD_ASSIGN_OR_RETURN(endpoint.listener, environment_.GetNetwork().Listen(endpoint.address, Security::kNone));
     }
     router_.Start();
-    Spawn([this] { AcceptForever(*client_listener_, pb::ServerRole::WRITER); });
+    for (const Endpoint& endpoint : endpoints_) {
+      if (endpoint.listener == nullptr) continue;
+      Spawn([this, &endpoint] { AcceptForever(endpoint); });
+      spdlog::info("listening for clients{} on {}", endpoint.role == pb::ServerRole::WRITER ? "" : " of the replicas",
+                   endpoint.address);
+    }
     environment_.GetMetrics().AddCollector(
         [this](MetricSink& sink) { RunOnLoop(loop_, [&] { CollectMetrics(sink); }); });
-    spdlog::info("listening for clients on {}", options_.client_address);
     return absl::OkStatus();
   }
 
  private:
+  struct Endpoint {
+    const std::string& address;
+    pb::ServerRole::Role role;
+    bool is_unix_socket = false;
+    std::unique_ptr<Listener> listener{};
+  };
+
   // A client's connection and its slots. It belongs to the proxy's loop, and then to that of its link.
   struct Client {
     Client(Service& owner, std::unique_ptr<Stream> accepted) : service(owner), stream(std::move(accepted)) {
@@ -77,9 +86,9 @@ class Proxy::Service {
     bool has_session_slot = false;
   };
 
-  [[noreturn]] void AcceptForever(Listener& listener, pb::ServerRole::Role role) {
+  [[noreturn]] void AcceptForever(const Endpoint& endpoint) {
     while (true) {
-      absl::StatusOr<std::unique_ptr<Stream>> stream = listener.Accept();
+      absl::StatusOr<std::unique_ptr<Stream>> stream = endpoint.listener->Accept();
       if (!stream.ok()) {
         spdlog::warn("cannot accept a client: {}", GetMessage(stream.status()));
         Sleep(kAcceptRetryDelay);
@@ -87,13 +96,13 @@ class Proxy::Service {
       }
       // After accepting, so that an idle port holds no slot.
       connection_slots_.Acquire();
-      Spawn([this, role, client = std::make_unique<Client>(*this, *std::move(stream))]() mutable {
-        ServeClient(std::move(client), role);
+      Spawn([this, &endpoint, client = std::make_unique<Client>(*this, *std::move(stream))]() mutable {
+        ServeClient(std::move(client), endpoint);
       });
     }
   }
 
-  void ServeClient(std::unique_ptr<Client> client, pb::ServerRole::Role role) {
+  void ServeClient(std::unique_ptr<Client> client, const Endpoint& endpoint) {
     absl::StatusOr<ClientStartup> startup = ReadClientStartup(*client->stream, login_throttle_, options_);
     if (!startup.ok()) {
       spdlog::debug("client {} did not start up: {}", client->stream->GetPeerAddress(), GetMessage(startup.status()));
@@ -102,6 +111,7 @@ class Proxy::Service {
     // A client takes the end of this connection to mean that the request was delivered.
     if (startup->cancel_request) return router_.CancelStatement(*startup->cancel_request);
     client->startup = *std::move(startup);
+    if (endpoint.is_unix_socket) client->startup.client.set_is_encrypted(true);
     client->has_session_slot = session_slots_.TryAcquire();
     if (!client->has_session_slot) {
       return RefuseLogin(*client->stream, engine::Error(sql_state::kTooManyConnections,
@@ -115,12 +125,12 @@ class Proxy::Service {
     do {
       if (GetTime() >= deadline) {
         ++login_timeout_count_;
-        return RefuseLogin(
-            *client->stream,
-            engine::Error(sql_state::kCannotConnectNow, "the proxy has found no {} within {} ms",
-                          role == pb::ServerRole::WRITER ? "writer" : "replica", options_.server_wait_timeout / 1ms));
+        return RefuseLogin(*client->stream,
+                           engine::Error(sql_state::kCannotConnectNow, "the proxy has found no {} within {} ms",
+                                         endpoint.role == pb::ServerRole::WRITER ? "writer" : "replica",
+                                         options_.server_wait_timeout / 1ms));
       }
-      if (const std::shared_ptr<Link> link = router_.AcquireLink(role)) {
+      if (const std::shared_ptr<Link> link = router_.AcquireLink(endpoint.role)) {
         if (TryStartSession(client, link, deadline)) return;
         RecordProbe("proxy.open_retried");
         backoff.SleepBeforeRetry();
@@ -168,8 +178,10 @@ class Proxy::Service {
   const server::ConnectionLimits limits_ = ComputeLimits(options_);
   Semaphore connection_slots_{limits_.connection_count};
   Semaphore session_slots_{limits_.session_count};
-  std::unique_ptr<Listener> client_listener_;
-  std::unique_ptr<Listener> read_listener_;
+  std::array<Endpoint, 4> endpoints_{{{options_.client_address, pb::ServerRole::WRITER},
+                                      {options_.read_address, pb::ServerRole::REPLICA},
+                                      {options_.client_socket_file, pb::ServerRole::WRITER, true},
+                                      {options_.read_socket_file, pb::ServerRole::REPLICA, true}}};
   std::atomic<size_t> connection_count_ = 0;
   size_t waiting_login_count_ = 0;
   uint64_t login_timeout_count_ = 0;

@@ -14,6 +14,12 @@ struct ProxyOptions {
   // Sessions on `client_address` go to the writer. Those on `read_address`, unless it is empty, go to the replicas.
   std::string client_address = "127.0.0.1:6432";
   std::string read_address;
+  // The paths of Unix sockets that serve the same two, or empty. Sessions on them need no TLS, which halves the CPU
+  // time of client and proxy. Off by default, as only the operator knows a directory that the application can reach and
+  // no impostor can write. Set them when the application runs on the proxy's machine
+  // (journal/decisions/client_side.md).
+  std::string client_socket_file;
+  std::string read_socket_file;
   // Replicas in this site are preferred.
   std::string site;
   // The servers' peer addresses. The proxy also follows the addresses that those servers report.
@@ -36,7 +42,7 @@ struct ProxyOptions {
   // How long a session that its server has closed waits for its client to read the last messages.
   Duration close_timeout = 10s;
   // A link with many active sessions sends at most once in this time. See rpc/send_pacer.h.
-  Duration max_batch_interval = 500us;
+  Duration max_batch_interval = 1ms;
 };
 
 }  // namespace hexad::proxy

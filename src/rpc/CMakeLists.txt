@@ -6,6 +6,7 @@ hexad_add_library(rpc
     relay_client.cc
     relay_format.cc
     relay_server.cc
+    reply_codes.cc
     rpc_client.cc
     rpc_format.cc
     rpc_server.cc

@@ -9,7 +9,7 @@ void QueueSessionFrame(const SessionFrame& frame, Channel& channel) {
 }
 
 absl::StatusOr<SessionFrame> ParseSessionFrame(std::string_view bytes) {
-  if (const auto frame = ParseTaggedFrame<SessionFrame>(bytes, SessionFrame::Kind::kUrgent)) return *frame;
+  if (const auto frame = ParseTaggedFrame<SessionFrame>(bytes, SessionFrame::Kind::kReplies)) return *frame;
   return absl::InvalidArgumentError("a session frame's header is malformed");
 }
 

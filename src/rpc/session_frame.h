@@ -23,6 +23,7 @@ struct SessionFrame {
     kClose,      // Either way. Its sender ignores the session's later frames.
     kHeartbeat,  // Either way, for no session.
     kUrgent,     // From the server. Other sessions wait for this one, so its next request is not delayed.
+    kReplies,    // From a server with `encodes_replies`. As kData, in the encoding of rpc/reply_codes.h.
   };
 
   uint64_t session_id = 0;

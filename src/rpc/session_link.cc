@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "rpc/reply_codes.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
 #include "runtime/polling_hints.h"
@@ -21,6 +22,7 @@ constexpr size_t kFramesPerYield = 32;
 // The same for pipelined transactions. 32 of those run for over a millisecond, and each step of a durable commit's
 // reply would wait for such a turn.
 constexpr size_t kBytesPerYield = size_t{8} << 10;
+constexpr size_t kTypicalBytesPerReplyCode = 24;
 
 // Keeps the loop polling, because waking it would take longer than an urgent request does.
 void ExpectUrgentInput() {
@@ -93,7 +95,9 @@ void SessionLink::PrefetchSessions(std::span<const SessionFrame> frames) const {
     PrefetchBytes<PrefetchLineToWrite>(GetObjectBytes(*found->second));
   }
   for (size_t index = 0; index < frames.size(); ++index) {
-    if (sessions[index] != nullptr) sessions[index]->PrefetchReader(frames[index].payload.size());
+    if (sessions[index] == nullptr) continue;
+    const bool is_encoded = frames[index].kind == SessionFrame::Kind::kReplies;
+    sessions[index]->PrefetchReader(frames[index].payload.size() * (is_encoded ? kTypicalBytesPerReplyCode : 1));
   }
 }
 
@@ -124,6 +128,11 @@ absl::Status SessionLink::HandleFrame(const SessionFrame& frame) {
   switch (frame.kind) {
     case SessionFrame::Kind::kData:
       return session.HandleData(frame.payload);
+    case SessionFrame::Kind::kReplies:
+      if (options_.accept_session || !TryDecodeReplies(frame.payload, kSessionTurnBytes, reply_buffer_)) {
+        return MakeError(absl::StatusCode::kInvalidArgument, "session {} sent invalid reply codes", frame.session_id);
+      }
+      return session.HandleData(reply_buffer_);
     case SessionFrame::Kind::kCredit:
       return session.HandleCredit(frame.payload);
     case SessionFrame::Kind::kAccept:
@@ -191,6 +200,13 @@ void SessionLink::QueueFrame(const SessionFrame& frame) {
     // The sender runs after the fibers that are ready now, so their frames share its write.
     sender_event_.Notify();
   }
+}
+
+void SessionLink::QueueData(uint64_t session_id, std::string_view data) {
+  reply_buffer_.clear();
+  const bool is_encoded = options_.encodes_replies && TryEncodeReplies(data, reply_buffer_);
+  QueueFrame(is_encoded ? SessionFrame{session_id, SessionFrame::Kind::kReplies, reply_buffer_}
+                        : SessionFrame{session_id, SessionFrame::Kind::kData, data});
 }
 
 void SessionLink::ExpediteBatch() {

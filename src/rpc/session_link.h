@@ -42,6 +42,8 @@ class SessionLink {
     Duration max_batch_interval{};
     // While sends are paced, the loop sleeps from one to the next. For a proxy, whose clients would each wake it.
     bool delays_polling = false;
+    // For a server whose proxy accepts kReplies frames.
+    bool encodes_replies = false;
     // Set on a server. It must not suspend. To refuse the session, it drops the stream and returns false.
     std::function<bool(std::unique_ptr<SessionStream>, const pb::ProxiedClient&)> accept_session;
     // Optional. True if there is other evidence that the peer runs, so that only its loop may be busy.
@@ -78,6 +80,7 @@ class SessionLink {
   std::unique_ptr<SessionStream> AddSession(uint64_t id, const pb::ProxiedClient& client);
   void RemoveSession(uint64_t id);
   void QueueFrame(const SessionFrame& frame);
+  void QueueData(uint64_t session_id, std::string_view data);
   // Sends the queued frames without waiting for the pacer.
   void ExpediteBatch();
   void SendBatches();
@@ -93,6 +96,8 @@ class SessionLink {
   uint64_t last_session_id_ = 0;
   TimePoint next_check_time_;
   bool has_ended_ = false;
+  // For one kReplies frame that is being encoded or decoded.
+  std::string reply_buffer_;
 
   // Identifies the frames that are being queued.
   uint64_t batch_number_ = 1;

@@ -138,7 +138,7 @@ void SessionStream::MarkUrgent() {
 void SessionStream::QueueData(std::string_view data) {
   link_->pacer_.RecordActivity(activity_period_);
   if (std::exchange(is_urgent_, false)) link_->ExpediteBatch();
-  link_->QueueFrame({id_, SessionFrame::Kind::kData, data});
+  link_->QueueData(id_, data);
   send_window_bytes_ -= data.size();
   batch_bytes_ += data.size();
 }

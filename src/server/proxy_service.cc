@@ -123,6 +123,7 @@ SessionLink::Options ProxyService::MakeLinkOptions(const pb::OpenProxyLink& requ
                                                    size_t loop_index) {
   SessionLink::Options options;
   options.max_batch_interval = std::min<Duration>(request.max_batch_interval_us() * 1us, kMaxBatchInterval);
+  options.encodes_replies = request.accepts_reply_codes();
   options.accept_session = [this, role = request.role(), loop_index](std::unique_ptr<SessionStream> stream,
                                                                      const pb::ProxiedClient& client) {
     if (GetRole() != role) {

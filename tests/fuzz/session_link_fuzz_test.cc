@@ -107,7 +107,9 @@ TEST(SessionLinkFuzzTest, HandlesTheFramesOfAProxy) {
 }
 
 TEST(SessionLinkFuzzTest, HandlesTheFramesOfAServer) {
-  FuzzLink(EncodeFrame(1, Kind::kAccept) + EncodeFrame(2, Kind::kAccept), /*is_server=*/false);
+  FuzzLink(EncodeFrame(1, Kind::kAccept) + EncodeFrame(2, Kind::kAccept) +
+               EncodeFrame(1, Kind::kReplies, {"\1\20\0rest", 7}),
+           /*is_server=*/false);
 }
 
 }  // namespace

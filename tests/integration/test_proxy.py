@@ -8,6 +8,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,12 +64,38 @@ def test_status_counts_the_sessions_of_each_proxy(cluster, connection):
 @pytest.mark.parametrize("arguments, expected_message", [
     (["--proxy=proxy-z"], "no [[proxy]] table with name 'proxy-z'"),
     (["--proxy=server-a1"], "no [[proxy]] table with name 'server-a1'"),
+    (["--proxy", "--socket"], "proxy proxy-a has no socket_directory"),
     (["--replicas"], "--replicas requires --proxy"),
     (["--proxy", "--server=server-a1"], "excludes"),
 ])
 def test_dsn_names_a_wrong_argument(cluster, arguments, expected_message):
     result = cluster.run_command("dsn", *arguments, check=False)
     assert result.returncode != 0 and expected_message in result.stderr
+
+
+def test_unix_socket_needs_a_password_but_no_tls(create_cluster):
+    # A socket's path may have only 107 bytes.
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        cluster = create_cluster(settings={"proxy.socket_directory": directory})
+        # The socket files outlast the process.
+        cluster.kill_processes("proxy-a")
+        cluster.start_processes("proxy-a")
+        cluster.wait_until_healthy()
+        with connect(cluster, "--proxy", "--socket") as client, ThreadPoolExecutor(1) as executor:
+            assert client.info.host == directory and not client.pgconn.ssl_in_use
+            query = "SELECT client_addr, pg_is_in_recovery() FROM pg_stat_activity WHERE pid = pg_backend_pid()"
+            assert client.execute(query).fetchall() == [("[local]", False)]
+            # Both directions exceed the socket's buffers.
+            assert client.execute("SELECT %s::text", ["x" * 900_000]).fetchone() == ("x" * 900_000,)
+            statement = executor.submit(client.execute, "SELECT pg_sleep(600)")
+            wait_until(lambda: client.cancel() or statement.done(), "the statement is cancelled")
+            assert isinstance(statement.exception(), psycopg.errors.QueryCanceled)
+        with connect(cluster, "--proxy", "--socket", "--replicas") as client:
+            assert client.execute(query).fetchall() == [("[local]", True)]
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            psycopg.connect(cluster.format_dsn("--proxy", "--socket"), password="wrong")
+        with pytest.raises(psycopg.OperationalError, match="TLS"):
+            psycopg.connect(cluster.format_dsn("--proxy"), sslmode="disable")
 
 
 def test_client_can_verify_the_host_name_of_the_proxy(cluster):

@@ -194,6 +194,7 @@ SessionLink& OpenSessionLink(Environment& environment, MemoryDatabase& database)
   pb::OpenProxyLink request;
   request.set_role(pb::ServerRole::WRITER);
   request.set_max_batch_interval_us(1000);
+  request.set_accepts_reply_codes(true);
   Channel& channel = *OpenStream(environment.GetNetwork(), kPeerAddress, request, kNoDeadline).value().release();
   auto& link = *new SessionLink(channel, {.max_batch_interval = 1ms}, *new SessionLink::Counters);
   Spawn([&link] { link.Run().IgnoreError(); });

@@ -58,6 +58,7 @@ absl::StatusOr<std::vector<SocketAddress>> LookUpHost(const HostAndPort& parts, 
 }  // namespace
 
 std::string FormatAddress(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_UNIX) return "[local]";
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(address.GetPointer(), address.size, host.data(), host.size(), port.data(), port.size(),

@@ -22,6 +22,8 @@ constexpr int kMaxConsecutiveFullReads = 8;
 }  // namespace
 
 struct Socket::Registration final : PollHandler {
+  static constexpr uint32_t kInputEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
+
   explicit Registration(SystemEventLoop& owning_loop) : loop(owning_loop) {}
 
   void HandleEvents(uint32_t epoll_events) override {
@@ -41,7 +43,9 @@ struct Socket::Registration final : PollHandler {
   }
 
   // Suspends. Returns false if `deadline` passed.
-  bool WaitUntilWritable(TimePoint deadline) {
+  bool WaitUntilWritable(int descriptor, TimePoint deadline) {
+    // Not earlier, because a Unix socket reports EPOLLOUT after each read of its peer.
+    if (!std::exchange(polls_output, true)) loop.ModifyDescriptor(descriptor, kInputEvents | EPOLLOUT, this);
     send_blocked = true;
     const bool notified = writable.Wait(deadline);
     send_blocked = false;
@@ -53,6 +57,7 @@ struct Socket::Registration final : PollHandler {
   Task reader;
   bool drained = false;
   bool send_blocked = false;
+  bool polls_output = false;
   // An end of stream that arrived with the last data produces no further edge, so a short read proves nothing.
   bool hung_up = false;
   ConditionVariable readable;
@@ -68,7 +73,7 @@ Socket::Registration& Socket::GetRegistration() {
   if (registration_ == nullptr || &registration_->loop != EventLoop::GetCurrent()) [[unlikely]] {
     RemoveRegistration();
     registration_ = std::make_unique<Registration>(SystemEventLoop::GetCurrentSystemLoop());
-    registration_->loop.AddDescriptor(GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, registration_.get());
+    registration_->loop.AddDescriptor(GetDescriptor(), Registration::kInputEvents, registration_.get());
   }
   return *registration_;
 }
@@ -91,7 +96,7 @@ absl::Status Socket::Connect(const sockaddr* address, socklen_t address_size, Ti
   if (connect(GetDescriptor(), address, address_size) != 0 && errno != EINPROGRESS) {
     return fail(errno);
   }
-  if (!GetRegistration().WaitUntilWritable(deadline)) {
+  if (!GetRegistration().WaitUntilWritable(GetDescriptor(), deadline)) {
     return FailConnection("connect timed out", absl::StatusCode::kDeadlineExceeded);
   }
   int error_number = 0;
@@ -198,7 +203,7 @@ absl::Status Socket::SendAll(std::string_view data, TimePoint deadline) {
       data.remove_prefix(size);
     } else if (errno != EAGAIN) {
       return FailConnection(std::strerror(errno));
-    } else if (!GetRegistration().WaitUntilWritable(deadline)) {
+    } else if (!GetRegistration().WaitUntilWritable(GetDescriptor(), deadline)) {
       return FailConnection("write timed out", absl::StatusCode::kDeadlineExceeded);
     }
   }

@@ -4,6 +4,9 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -58,6 +61,47 @@ FileDescriptor CreateSocket(const SocketAddress& address, Security security, Dur
   return descriptor;
 }
 
+// A socket file stays when its process ends.
+void RemoveStaleSocketFile(const sockaddr_un& address) {
+  struct stat file{};
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (lstat(address.sun_path, &file) == 0 && S_ISSOCK(file.st_mode) &&
+      connect(probe.GetNumber(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
+      errno == ECONNREFUSED) {
+    unlink(address.sun_path);
+  }
+}
+
+// Any user who can reach its directory may connect.
+absl::StatusOr<FileDescriptor> ListenOnSocketFile(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.copy(address.sun_path, sizeof(address.sun_path) - 1) < path.size()) {
+    return MakeError(absl::StatusCode::kInvalidArgument, "cannot listen on {}: the path is longer than {} bytes", path,
+                     sizeof(address.sun_path) - 1);
+  }
+  RemoveStaleSocketFile(address);
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.IsOpen() ||
+      bind(descriptor.GetNumber(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      chmod(address.sun_path, DEFFILEMODE) != 0 || listen(descriptor.GetNumber(), kListenBacklog) != 0) {
+    return MakeError(absl::StatusCode::kUnavailable, "cannot listen on {}: {}", path, std::strerror(errno));
+  }
+  return descriptor;
+}
+
+absl::StatusOr<FileDescriptor> ListenOnTcpPort(const std::string& address, Security security, Duration peer_timeout,
+                                               AddressResolver& resolver) {
+  HEXAD_ASSIGN_OR_RETURN(const auto candidates, resolver.ResolveAddress(address, kNoDeadline));
+  const SocketAddress& local = candidates.front();
+  FileDescriptor descriptor = CreateSocket(local, security, peer_timeout);
+  if (!descriptor.IsOpen() || bind(descriptor.GetNumber(), local.GetPointer(), local.size) != 0 ||
+      listen(descriptor.GetNumber(), kListenBacklog) != 0) {
+    return MakeError(absl::StatusCode::kUnavailable, "cannot listen on {}: {}", address, std::strerror(errno));
+  }
+  return descriptor;
+}
+
+// Also serves an accepted Unix socket, on which the TCP options fail harmlessly.
 class TcpStream final : public Stream,
                         public InputOffsets,
                         public ReadBoundaries,
@@ -259,13 +303,10 @@ absl::StatusOr<std::unique_ptr<Listener>> SystemNetwork::Listen(const std::strin
   if (security == Security::kMutualTls) {
     HEXAD_RETURN_IF_ERROR(tls_context_.CreateSession(TlsRole::kMutualServer).status());
   }
-  HEXAD_ASSIGN_OR_RETURN(const auto candidates, resolver_.ResolveAddress(address, kNoDeadline));
-  const SocketAddress& local = candidates.front();
-  FileDescriptor descriptor = CreateSocket(local, security, options_.tcp_user_timeout);
-  if (!descriptor.IsOpen() || bind(descriptor.GetNumber(), local.GetPointer(), local.size) != 0 ||
-      listen(descriptor.GetNumber(), kListenBacklog) != 0) {
-    return MakeError(absl::StatusCode::kUnavailable, "cannot listen on {}: {}", address, std::strerror(errno));
-  }
+  HEXAD_ASSIGN_OR_RETURN(FileDescriptor descriptor,
+                         address.starts_with('/')
+                             ? ListenOnSocketFile(address)
+                             : ListenOnTcpPort(address, security, options_.tcp_user_timeout, resolver_));
   return std::make_unique<TcpListener>(std::move(descriptor), address, security, options_, tls_context_, authenticator_,
                                        client_sessions_);
 }

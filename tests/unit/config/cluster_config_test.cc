@@ -110,6 +110,7 @@ TEST(ClusterConfigTest, RejectsInvalidProxy) {
       {"read_port = 6432", "read_port of proxy-1: 127.0.0.1:6432 on the machine of proxy-1 is also the client_port"},
       {"host = '192.0.2.3'\nclient_port = 5432", "192.0.2.3:5432 is also the client_port of server-a1"},
       {"host = '0.0.0.0'", "proxy.host: expected the address at which clients reach this one"},
+      {"socket_directory = 'run'", "proxy.socket_directory: expected an absolute path"},
       {"max_batch_interval = '1s'", "proxy.max_batch_interval: expected at most"},
       {"[[proxy]]\nname = 'proxy-2'\nsite = 'd'", "site of proxy-2: expected the nearest of the sites a, b, c"},
       {"[[proxy]]\nname = 'server-a1'\nsite = 'a'", "'server-a1' is also the name of server-a1"},

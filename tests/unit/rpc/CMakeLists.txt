@@ -1,5 +1,6 @@
 hexad_add_test(rpc_test
   SOURCES
+    reply_codes_test.cc
     rpc_test.cc
     session_link_test.cc
   LIBRARIES hexad_rpc hexad_simulation)

@@ -194,6 +194,16 @@ TEST(SessionLink, SpawnsAReaderOnlyForDataOrTheEnd) {
   });
 }
 
+TEST(SessionLink, EncodesRepliesOnlyForAProxyThatAcceptsThem) {
+  for (const bool encodes_replies : {false, true}) {
+    RunSimulated([&](Environment& environment) {
+      auto& test = *new TestLink(environment, {.encodes_replies = encodes_replies});
+      ASSERT_TRUE(test.OpenSession().Write({"Z\0\0\0\5I", 6}, kNoDeadline).ok());
+      EXPECT_EQ(test.ReceiveFrame().kind, encodes_replies ? Kind::kReplies : Kind::kData);
+    });
+  }
+}
+
 TEST(SessionLink, EndsOnAFrameThatBreaksTheProtocol) {
   const std::string oversized_data(kSessionWindowBytes + 1, 'x');
   const std::string excess_credit = EncodeCredit(1);
@@ -201,6 +211,7 @@ TEST(SessionLink, EndsOnAFrameThatBreaksTheProtocol) {
                                     {1, Kind::kCredit, excess_credit},
                                     {1, Kind::kCredit, {}},
                                     {1, Kind::kOpen, {}},
+                                    {1, Kind::kReplies, {"\1", 2}},
                                     {2, Kind::kOpen, "\xff"},
                                     {1, Kind{200}, {}}}) {
     RunSimulated([&](Environment& environment) {
