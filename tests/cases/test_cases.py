@@ -33,10 +33,27 @@ def create_parameter(name):
     return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
 
 
-def test_known_issues_name_every_open_case():
-    documents = [path for path in (REPOSITORY / "README.md", REPOSITORY / "docs/known_issues.md") if path.exists()]
-    documented_cases = {name for path in documents for name in re.findall(r"(\w+/\w+)(?:\.py)?[`)]", path.read_text())}
-    assert OPEN_CASES - documented_cases == set()
+def list_documented_tests():
+    """Returns the names in the last column of the tables of known issues and limits."""
+    lines = [line for name in ("known_issues", "limits")
+             for line in (REPOSITORY / f"docs/{name}.md").read_text().splitlines() if line.startswith("| ")]
+    return {name for line in lines for name in re.findall(r"KnownIssue\.\w+|test_\w+|\w+/\w+", line.split("|")[-2])}
+
+
+def list_expected_ctest_failures():
+    text = "\n".join(path.read_text() for path in REPOSITORY.glob("tests/**/CMakeLists.txt"))
+    names = re.findall(r"add_test\(NAME KnownIssue\.(\w+)", text)
+    names += " ".join(re.findall(r"hexad_add_known_issues\(\w+([^)]*)\)", text)).split()
+    return {f"KnownIssue.{name}" for name in names}
+
+
+def list_expected_pytest_failures():
+    text = "\n".join(path.read_text() for path in REPOSITORY.glob("tests/integration/test_*.py"))
+    return set(re.findall(r"(?:@|marks=)KNOWN_ISSUE\b.*?\ndef (test_\w+)", text, re.DOTALL))
+
+
+def test_expected_failures_are_the_documented_ones():
+    assert list_documented_tests() == OPEN_CASES | list_expected_ctest_failures() | list_expected_pytest_failures()
 
 
 def run_case(name, *arguments):
