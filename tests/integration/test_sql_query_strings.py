@@ -1,5 +1,7 @@
 """A query string that PostgreSQL runs whole is either run whole or refused before its first COMMIT."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from sql_client import SqlClient, create_reference_database
@@ -88,3 +90,24 @@ def test_other_strings_match_postgres(clients, text):
     hexad, reference = clients
     for query in (f"{PAYMENT}; {text}", READ_BALANCE, "SHOW TimeZone"):
         assert hexad.execute_query(query) == reference.execute_query(query)
+
+
+def test_concurrent_build_that_leaves_an_invalid_index_invites_no_retry(cluster, clients):
+    """With IF NOT EXISTS, a retry would succeed and keep that index."""
+    builder, _ = clients
+    builder.execute_checked("INSERT INTO accounts SELECT n, n FROM generate_series(2, 100000) n")
+    select_validity = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_id')"
+    with SqlClient(cluster.dsn) as holder, ThreadPoolExecutor() as executor:
+        builder.execute_checked("SET lock_timeout = '1s'")
+        # Repeats until `holder` gets its lock between two steps of a build.
+        for _ in range(20):
+            builder.execute_checked("DROP INDEX IF EXISTS by_id")
+            build = executor.submit(builder.execute_query, "CREATE INDEX CONCURRENTLY by_id ON accounts (id)")
+            while not build.done() and not holder.execute_checked(select_validity):
+                pass
+            holder.execute_checked("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1")
+            sql_state = build.result().sql_state
+            holder.execute_checked("ROLLBACK")
+            if sql_state:
+                break
+        assert (sql_state, holder.execute_checked(select_validity)) == ("25000", [("f",)])

@@ -2,7 +2,8 @@
 
 import pytest
 
-from promise_check.constraints import check_rows
+from promise_check.connection import Reply
+from promise_check.constraints import check_rows, restore_original_sqlstate
 from promise_check.history import History, SequenceDraw, load_history, save_history
 from promise_check.recorder import Recorder
 from promise_check.sequence_check import check_sequence
@@ -47,3 +48,16 @@ def test_records_defective_rows(parent_rows, ordered_rows, expected_kinds):
     recorder = Recorder()
     check_rows(recorder, "writer", parent_rows, CHILD_ROWS, ordered_rows)
     assert [violation.kind for violation in recorder.history.violations] == expected_kinds
+
+
+@pytest.mark.parametrize(
+    "sqlstate, message, expected_sqlstate",
+    [
+        ("25000", "ERROR:  writes are refused (SQLSTATE 57P03), after a commit", "57P03"),
+        ("25000", "ERROR:  out of memory (SQLSTATE 53200), after a commit", "53200"),
+        ("25000", "ERROR:  invalid transaction state", "25000"),
+        ("XX000", "ERROR:  writes are refused (SQLSTATE 57P03), after a commit", "XX000"),
+    ],
+)
+def test_error_of_concurrent_build_is_judged_by_its_original_sqlstate(sqlstate, message, expected_sqlstate):
+    assert restore_original_sqlstate(Reply([], [], sqlstate, message)).sqlstate == expected_sqlstate

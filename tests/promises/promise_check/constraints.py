@@ -1,6 +1,7 @@
 """Clients of a sequence, two foreign keys and a concurrently built index, and the reads that verify them."""
 
 import random
+import re
 import time
 
 from .connection import Connection, Reply, Row
@@ -30,17 +31,28 @@ _SELECT_BY_LABEL = "SELECT id, label FROM promise_children WHERE label >= 0 ORDE
 _WRITE_SQLSTATES = {"23503", "40001", "40P01"}  # foreign_key_violation, serialization_failure, deadlock_detected
 # The build of a client that has timed out may still run: duplicate_table, object_not_in_prerequisite_state.
 _BUILD_SQLSTATES = {"42P07", "55000"}
+_ERROR_AFTER_COMMIT = "25000"
 
 
 def execute_statements(recorder: Recorder, connection: Connection, message: str, allowed_sqlstates: set[str]) -> Reply:
     reply = connection.execute(message)
+    handle_error(recorder, connection, reply, allowed_sqlstates)
+    return reply
+
+
+def handle_error(recorder: Recorder, connection: Connection, reply: Reply, allowed_sqlstates: set[str]) -> None:
     if reply.sqlstate not in allowed_sqlstates:
         recorder.record_error(connection, reply)
     if reply.message:
         connection.roll_back()
     if reply.sqlstate and reply.sqlstate not in allowed_sqlstates:
         connection.close()
-    return reply
+
+
+def restore_original_sqlstate(reply: Reply) -> Reply:
+    """A concurrent build commits in steps, so 25000 replaces a later step's SQLSTATE. No other message may get it."""
+    match = re.search(r"\(SQLSTATE (\w{5})\), after a commit", reply.message)
+    return reply._replace(sqlstate=match[1]) if match and reply.sqlstate == _ERROR_AFTER_COMMIT else reply
 
 
 class ConstraintWriter:
@@ -91,7 +103,8 @@ def rebuild_index(recorder: Recorder, connection: Connection, generator: random.
         f"UNIQUE INDEX CONCURRENTLY {LABEL_INDEX} ON promise_children (label, id)",
     ])
     if not execute_statements(recorder, connection, f"DROP INDEX IF EXISTS {LABEL_INDEX}", set()).message:
-        execute_statements(recorder, connection, f"CREATE {definition}", _BUILD_SQLSTATES)
+        reply = restore_original_sqlstate(connection.execute(f"CREATE {definition}"))
+        handle_error(recorder, connection, reply, _BUILD_SQLSTATES)
 
 
 def read_tables(recorder: Recorder, connection: Connection) -> bool:
