@@ -151,10 +151,14 @@ void Connection::OpenSession() {
   const auto has_user = [&users = context_.users](const std::string& name) {
     return users.HasUser(name, users.FindUser(name).id);
   };
-  session_ =
-      context_.database.CreateSession({login.user, login.database, stream_->GetPeerAddress(), login.is_read_only,
-                                       terminate, login.stays_read_only, cancel_session, login.is_restricted, has_user},
-                                      channel_);
+  const auto is_unrestricted_user = [&users = context_.users](const std::string& name) {
+    const UserCredentials credentials = users.FindUser(name);
+    return !credentials.is_restricted && users.HasUser(name, credentials.id);
+  };
+  session_ = context_.database.CreateSession(
+      {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate, login.stays_read_only,
+       cancel_session, login.is_restricted, has_user, is_unrestricted_user},
+      channel_);
   channel_.SetSession(*session_);
   processor_.emplace(*session_, channel_, context_.options);
 

@@ -15,6 +15,7 @@ hexad_add_library(sql
     binder/query_binder.cc
     binder/set_binder.cc
     binder/subquery_binder.cc
+    binder/view_binder.cc
     binder/window_binder.cc
     binder/write_binder.cc
     catalog/catalog.cc
@@ -24,6 +25,7 @@ hexad_add_library(sql
     catalog/sequence_state.cc
     catalog/table.cc
     catalog/type_names.cc
+    catalog/view.cc
     constraints/foreign_key_enforcer.cc
     constraints/foreign_key_queue.cc
     copy_format.cc
@@ -47,6 +49,8 @@ hexad_add_library(sql
     ddl/statements.cc
     ddl/table_builds.cc
     ddl/table_change.cc
+    ddl/view_definition.cc
+    ddl/views.cc
     executor/aggregate_node.cc
     executor/aggregator.cc
     executor/execution.cc
@@ -99,6 +103,7 @@ hexad_add_library(sql
     parser/query_shape.cc
     parser/redaction.cc
     parser/syntax.cc
+    parser/tokens.cc
     privileges/access_list.cc
     privileges/audit_log.cc
     privileges/authorizer.cc

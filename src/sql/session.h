@@ -210,6 +210,8 @@ struct SessionOptions {
   bool is_restricted_user = false;
   // Optional. Whether a user of that name can log in. May suspend.
   std::function<bool(const std::string&)> has_user{};
+  // The same, for a user that is not restricted.
+  std::function<bool(const std::string&)> is_unrestricted_user{};
 };
 
 // State that sessions share: the schema cache and the session list. Thread-safe.

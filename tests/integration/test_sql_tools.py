@@ -20,9 +20,9 @@ def list_failed_checks(*command):
     return re.findall(r"^(?:FAIL|REFUSED|WRONG|ERROR) .*", result.stdout, re.MULTILINE)
 
 
-def test_ledger_statements_pass_except_views(cluster):
+def test_ledger_statements_pass(cluster):
     failures = list_failed_checks(sys.executable, DIRECTORY / "ledger_sql.py", cluster.dsn, "--max-tier", "2")
-    assert [line.split(":")[0] for line in failures] == ["REFUSED tier 2 view"], failures
+    assert not failures
 
 
 def test_psql_and_pg_dump_pass_except_parallel_dump(cluster, postgres):

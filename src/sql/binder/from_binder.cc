@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/binder/query_binder.h"
+#include "sql/expression/view_analysis.h"
 
 namespace hexad::sql {
 namespace {
@@ -141,12 +142,21 @@ Source QueryBinder::BindTable(const ast::Relation& relation) {
   if (const ast::List names = GetColumnAliases(relation.alias); !names.empty()) {
     description = &DescribeColumns(ListColumns(*description), names, name);
   }
+  const Table* const table = source.table;
+  if (table != nullptr && table->IsView()) {
+    source = MakeQuerySource(BindViewQuery(*table));
+  } else {
+    source.slots = {binder_.AllocateSlots(*description), description->columns.size()};
+  }
   source.name = name;
-  source.slots = {binder_.AllocateSlots(*description), description->columns.size()};
+  if (ViewAnalysis* const analysis = binder_.view_analysis_; analysis != nullptr && table != nullptr) {
+    analysis->relations.insert({relation.location, {&relation, table, description}})
+        .first->second.first_slots.push_back(source.slots.first);
+  }
   AddEntry({.table = description,
             .name = name,
             .first_slot = source.slots.first,
-            .source = source.table,
+            .source = table,
             .has_alias = relation.alias != nullptr});
   return source;
 }
@@ -201,6 +211,8 @@ Source QueryBinder::BindFunctions(const PgQuery__RangeFunction& item) {
 
 Source QueryBinder::BindJoin(const PgQuery__JoinExpr& join) {
   RejectFeatureIf(join.join_using_alias != nullptr, "an alias after USING");
+  RejectFeatureIf(binder_.view_analysis_ != nullptr && !GetColumnAliases(join.alias).empty(),
+                  "a list of column aliases for a join in a view");
   Scope& scope = GetScope();
   Source source{.kind = Source::Kind::kJoin};
   const size_t left_entry = scope.entries.size();
@@ -242,6 +254,7 @@ void QueryBinder::MergeJoinColumns(const PgQuery__JoinExpr& join, size_t left_en
   for (const std::string_view name : names) {
     Expression merged = MakeExpression(kCoalesce, {}, 0, left.TakeColumn(name, "left"));
     merged.operands.push_back(right.TakeColumn(name, "right"));
+    if (binder_.view_analysis_ != nullptr) binder_.view_analysis_->RecordColumns(merged);
     source.condition->operands.push_back(binder_.MakeBinaryOperation("=", binder_.CopyExpression(merged.operands[0]),
                                                                      binder_.CopyExpression(merged.operands[1])));
     // An inner join shows the side that needs no conversion.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/binder/query_binder.h"
+#include "sql/expression/view_analysis.h"
 #include "sql/limits.h"
 
 namespace hexad::sql {
@@ -12,7 +13,8 @@ using enum ExpressionKind;
 // Rewrites the clauses that follow grouping, so that they read only what has one value in each group.
 class GroupRewriter {
  public:
-  GroupRewriter(const Query& query, const Scope& scope) : query_(query), scope_(scope) {}
+  GroupRewriter(const Query& query, const Scope& scope, ViewAnalysis* view_analysis)
+      : query_(query), scope_(scope), view_analysis_(view_analysis) {}
 
   void Rewrite(Expression& expression) const {
     if (expression.kind == kColumn) return CheckGrouped(expression.detail);
@@ -37,6 +39,7 @@ class GroupRewriter {
       const auto is_key = [&](size_t column) { return IsKey(slots[column]); };
       if (entry.source != nullptr && entry.source->HasPrimaryKey() &&
           std::ranges::all_of(entry.source->primary_key.columns, is_key)) {
+        if (view_analysis_ != nullptr) view_analysis_->grouped_tables.insert(entry.first_slot);
         return;
       }
       name = fmt::format(R"("{}.{}" )", entry.name, entry.table->columns[slot - slots.first].name);
@@ -47,6 +50,7 @@ class GroupRewriter {
 
   const Query& query_;
   const Scope& scope_;
+  ViewAnalysis* const view_analysis_;
 };
 
 }  // namespace
@@ -80,7 +84,7 @@ void QueryBinder::BindGroupKeys(ast::List keys, Query& query) {
 }
 
 void QueryBinder::BindToGroups(Query& query) {
-  const GroupRewriter rewriter(query, GetScope());
+  const GroupRewriter rewriter(query, GetScope(), binder_.view_analysis_);
   VisitExpressionsAfterGrouping(query, [&](Expression& expression) {
     binder_.GetContext().transaction.CheckForInterrupt();
     rewriter.Rewrite(expression);

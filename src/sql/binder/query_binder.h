@@ -15,6 +15,8 @@ namespace hexad::sql {
 inline constexpr const char* kDuplicateAlias = "42712";
 inline constexpr const char* kWindowingError = "42P20";
 
+struct ViewReference;
+
 // For one statement. Its session's fiber owns it.
 class QueryBinder {
  public:
@@ -25,6 +27,9 @@ class QueryBinder {
 
   // `node` is a SELECT, an INSERT, an UPDATE or a DELETE. The result refers to this object and to its binder.
   BoundStatement& BindStatement(const ast::Node& node);
+
+  // In view_binder.cc. The binder has a table resolver.
+  std::unique_ptr<Query> BindViewQuery(const Table& view);
 
   // These are for Binder.
   // In subquery_binder.cc.
@@ -120,6 +125,9 @@ class QueryBinder {
   void BindWindowKeys(const PgQuery__WindowDef& window, size_t visible_window_count, WindowCall& call);
   void BindFrame(const PgQuery__WindowDef& window, WindowCall& call);
 
+  // In view_binder.cc. Returns the part that has the reference's relation under its current name, if any part has.
+  std::shared_ptr<const Catalog> LockViewRelation(const ViewReference& reference);
+
   // In write_binder.cc.
   std::unique_ptr<Query> BindInsert(const ast::Insert& insert);
   // `Statement` is ast::Update or ast::Delete.
@@ -132,6 +140,8 @@ class QueryBinder {
   std::list<Table> descriptions_;
   // The innermost is last.
   std::vector<VisibleCte> visible_ctes_;
+  // Those whose queries are being bound.
+  std::vector<Oid> open_views_;
   // The WINDOW clause of the current level.
   ast::List windows_;
   // Set for the next set operation: the recursive CTE that it defines, and that CTE's column names.

@@ -5,6 +5,7 @@
 #include "protocol/format_version.h"
 #include "sql/catalog.pb.h"
 #include "sql/catalog/sequence_state.h"
+#include "sql/catalog/view.h"
 
 namespace hexad::sql {
 namespace {
@@ -117,6 +118,10 @@ void Catalog::AddEntry(std::string_view entry_key, std::string_view entry) {
       const std::string& index_key = relation_keys[index->oid] = MakeRelationKey({table.schema, index->name});
       index_tables[index_key] = &table;
     }
+  } else if (message.has_view()) {
+    Table& view = tables.emplace(entry_key, DecodeTable(entry_key, message.view().table())).first->second;
+    view.view = std::make_shared<const View>(DecodeView(message.view()));
+    relation_keys.emplace(view.oid, entry_key);
   } else if (message.has_object()) {
     AddObject(message.object(), *this);
   } else if (message.has_role_list()) {
@@ -140,7 +145,8 @@ void Catalog::AddInitialSchema() {
 
 std::string EncodeEntry(const Table& table) {
   stored::Entry entry;
-  EncodeTable(table, *entry.mutable_table());
+  if (table.IsView()) EncodeView(*table.view, *entry.mutable_view());
+  EncodeTable(table, table.IsView() ? *entry.mutable_view()->mutable_table() : *entry.mutable_table());
   return SerializeEntry(entry);
 }
 

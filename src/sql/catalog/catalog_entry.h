@@ -48,7 +48,7 @@ struct Catalog {
   template <typename Object>
   using NameMap = std::map<std::string, Object, std::less<>>;
 
-  // These three are by key.
+  // These three are by key. The tables include the views.
   NameMap<Table> tables;
   // The table of each index. Null if that table is not in this part.
   NameMap<const Table*> index_tables;

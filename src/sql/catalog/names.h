@@ -1,10 +1,11 @@
 // The names of schema objects, and their keys in the catalog tree:
 //
-//   name                 a table, index or sequence in schema public, as in every format version
+//   name                 a table, view, index or sequence in schema public
 //   schema \0 name       one in another schema
 //   \0 t relation key    a type's name
 //   \0 n name            a schema
 //   \0 o OID             the definition of a sequence or a type, which its name's entry refers to
+//   \0 v                 exists once a view has been created
 //   \0 r                 all roles
 #pragma once
 
@@ -23,6 +24,7 @@ inline constexpr Oid kPgCatalogOid = 11;
 inline constexpr Oid kInformationSchemaOid = 13000;
 
 inline constexpr std::string_view kRolesKey("\0r", 2);
+inline constexpr std::string_view kViewMarkerKey("\0v", 2);
 
 struct QualifiedName {
   // Empty if the search path decides.

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,6 +19,8 @@ namespace hexad::sql {
 namespace stored {
 class Table;
 }  // namespace stored
+
+struct View;
 
 // The enumerators of these two types are stored.
 enum class Identity : uint8_t { kNone, kByDefault, kAlways };
@@ -158,7 +161,11 @@ struct Table {
   // In order of creation.
   std::vector<ForeignKey> foreign_keys;
   AccessList access;
+  // Set for a view of CREATE VIEW. Its only tree is empty, and serves as its lock.
+  std::shared_ptr<const View> view;
 
+  [[nodiscard]] bool IsView() const { return view != nullptr; }
+  [[nodiscard]] std::string_view GetKindName() const { return IsView() ? "view" : "table"; }
   [[nodiscard]] bool HasPrimaryKey() const { return !primary_key.columns.empty(); }
   [[nodiscard]] std::optional<size_t> FindColumn(std::string_view column_name) const;
   // Throws 42703.

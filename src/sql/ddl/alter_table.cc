@@ -303,9 +303,10 @@ bool HasOnlyCommands(const ast::AlterTable& statement, PgQuery__AlterTableType t
 }  // namespace
 
 void CheckAlterTableSyntax(const ast::AlterTable& statement) {
-  const bool is_sequence = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
+  const bool has_owner = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
+                         statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW;
   if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE &&
-      !(is_sequence && HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner))) {
+      !(has_owner && HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner))) {
     RejectFeature("this form of ALTER " +
                   FormatEnumerator(pg_query__object_type__descriptor, statement.objtype, "OBJECT_"));
   }
@@ -347,7 +348,8 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
   ExecutionContext& context = binder.GetContext();
   const QualifiedName name = GetQualifiedName(*statement.relation);
   // pg_dump changes the owner of a sequence with ALTER TABLE.
-  if (HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) &&
+  const bool only_changes_owner = HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner);
+  if (only_changes_owner && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW &&
       (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
        FindRelationKind(context, name) == RelationKind::kSequence)) {
     std::optional<Sequence> sequence = LockSequence(context, name);
@@ -358,7 +360,9 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
   // Writers enforce a constraint from the moment it is added, so its validation need not exclude them.
   const bool only_validates = HasOnlyCommands(statement, PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint);
   std::optional<Table> table =
-      LockTable(context, name, only_validates ? engine::TreeLockMode::kShared : engine::TreeLockMode::kExclusive);
+      only_changes_owner
+          ? LockAlteredRelation(context, statement.objtype, name)
+          : LockTable(context, name, only_validates ? engine::TreeLockMode::kShared : engine::TreeLockMode::kExclusive);
   if (!table) return ReportMissingRelation(context, name, statement.missing_ok != 0);
   TableAlterer(binder, std::move(*table)).RunCommands(HEXAD_AST_LIST(statement, cmds));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/schema_change.h"
+#include "sql/ddl/views.h"
 #include "sql/types/array.h"
 
 namespace hexad::sql {
@@ -61,12 +62,15 @@ std::set<Oid> ListReferencedObjects(const Table& table) {
     CollectObjects(column.type.id, oids);
     CollectObjects(column.default_value, oids);
   }
+  if (table.IsView()) std::ranges::copy(table.view->ListNamedObjects(), std::inserter(oids, oids.end()));
   for (const Check& check : table.checks) CollectObjects(check.condition, oids);
   for (const Index& index : table.indexes) CollectObjects(index, oids);
   return oids;
 }
 
 void DropDependents(ExecutionContext& context, Oid oid, std::string_view description, bool is_cascade) {
+  DropMatchingViews(
+      context, [oid](const Table& view) { return ListReferencedObjects(view).contains(oid); }, description, is_cascade);
   const auto is_dependent = [&](const Table& table) {
     if (!ListReferencedObjects(table).contains(oid)) return false;
     if (!is_cascade) ThrowDependentsExist(description, fmt::format("Table {}", table.name));

@@ -11,7 +11,7 @@ namespace hexad::sql {
 std::set<Oid> ListReferencedObjects(const Table& table);
 
 // Precedes dropping the type or sequence `oid`, which is locked exclusively. If a table depends on it, throws 2BP01,
-// naming `description`, or with `is_cascade` drops the columns, defaults, checks and indexes that do.
+// naming `description`, or with `is_cascade` drops the views, columns, defaults, checks and indexes that do.
 void DropDependents(ExecutionContext& context, Oid oid, std::string_view description, bool is_cascade);
 
 // Throws 2BP01.

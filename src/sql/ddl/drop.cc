@@ -10,6 +10,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_builds.h"
+#include "sql/ddl/views.h"
 #include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
@@ -22,20 +23,15 @@ class ObjectDropper {
  public:
   ObjectDropper(ExecutionContext& context, bool is_cascade) : context_(context), is_cascade_(is_cascade) {}
 
-  bool DropTable(QualifiedName name) {
-    const std::optional<Table> table = LockTable(context_, name);
-    if (!table) return false;
-    DropTrees(context_.transaction, *table);
-    for (const Index* index : table->ListIndexes())
-      context_.catalog.EraseEntry(MakeRelationKey({table->schema, index->name}));
-    context_.catalog.EraseEntry(table->key);
-    dropped_tables_.push_back(*table);
-    return true;
-  }
+  bool DropTable(QualifiedName name) { return DropRelation(LockTable(context_, name)); }
+  bool DropView(QualifiedName name) { return DropRelation(LockView(context_, name)); }
 
   // Follows all the tables, because they may refer to each other and to each other's sequences.
   void DropDependentsOfTables() {
-    for (const Table& table : dropped_tables_) DropReferences(context_, table, std::nullopt, is_cascade_);
+    for (const Table& table : dropped_tables_) {
+      DropReferences(context_, table, std::nullopt, is_cascade_);
+      DropViewsOfRelation(context_, table, is_cascade_);
+    }
     for (const Table& table : std::exchange(dropped_tables_, {})) {
       for (const Column& column : table.columns) {
         for (const Oid oid : column.owned_sequences) DropOwnedSequence(context_, oid, is_cascade_);
@@ -79,7 +75,7 @@ class ObjectDropper {
         (this->*drop)({name.name, object_name});
       }
     };
-    drop_all(contents.tables, "Table", &ObjectDropper::DropTable);
+    drop_all(contents.tables, "Table", &ObjectDropper::DropTableOrView);
     DropDependentsOfTables();
     drop_all(contents.sequences, "Sequence", &ObjectDropper::DropNamedSequence);
     drop_all(contents.types, "Type", &ObjectDropper::DropType);
@@ -88,6 +84,18 @@ class ObjectDropper {
   }
 
  private:
+  bool DropTableOrView(QualifiedName name) { return DropRelation(LockTableOrView(context_, name)); }
+
+  bool DropRelation(const std::optional<Table>& table) {
+    if (!table) return false;
+    DropTrees(context_.transaction, *table);
+    for (const Index* index : table->ListIndexes())
+      context_.catalog.EraseEntry(MakeRelationKey({table->schema, index->name}));
+    context_.catalog.EraseEntry(table->key);
+    dropped_tables_.push_back(*table);
+    return true;
+  }
+
   ExecutionContext& context_;
   const bool is_cascade_;
   std::vector<Table> dropped_tables_;
@@ -103,6 +111,8 @@ DroppedKind GetDroppedKind(PgQuery__ObjectType type) {
   switch (type) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
       return {"table", sql_state::kUndefinedTable, &ObjectDropper::DropTable};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
+      return {"view", sql_state::kUndefinedTable, &ObjectDropper::DropView};
     case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
       return {"index", sql_state::kUndefinedObject, &ObjectDropper::DropIndex};
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:

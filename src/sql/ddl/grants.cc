@@ -23,9 +23,10 @@ class PrivilegeChanger {
       ChangeObject("sequence", *sequence, privilege::kAllOfSequence);
       return StoreSequence(context_, *sequence);
     }
-    Table table = LockExistingTable(context_, name, engine::TreeLockMode::kShared);
-    ChangeObject("table", table, privilege::kAllOfTable);
-    context_.catalog.StoreTable(table);
+    std::optional<Table> table = LockTableOrView(context_, name, engine::TreeLockMode::kShared);
+    if (!table) return ReportMissingRelation(context_, name, /*may_be_missing=*/false);
+    ChangeObject("table", *table, privilege::kAllOfTable);
+    context_.catalog.StoreTable(*table);
   }
 
   void ChangeRelationsOfSchema(std::string_view schema) {

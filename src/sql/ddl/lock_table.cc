@@ -32,6 +32,7 @@ void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
       if (part->HasRelation(part->key)) throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
       return ReportMissingRelation(context, name, /*may_be_missing=*/false);
     }
+    RejectFeatureIf(table->IsView(), "LOCK of a view");
     context.authorizer.CheckPrivilege(*table, GetSufficientPrivileges(mode));
     if (std::exchange(locked_tree, table->primary_key.tree) == table->primary_key.tree) return;
     context.transaction.LockTree(*locked_tree, ConvertMode(mode));

@@ -62,14 +62,16 @@ void RenameIndex(ExecutionContext& context, Table& table, Index& index, std::str
 // As in PostgreSQL, ALTER TABLE and ALTER INDEX rename a relation of any kind. Returns false if there is none.
 bool RenameRelation(ExecutionContext& context, const PgQuery__RenameStmt& statement) {
   const QualifiedName name = GetQualifiedName(*statement.relation);
-  const RelationKind kind = FindRelationKind(context, name);
+  const RelationKind kind = statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW
+                                ? RelationKind::kTable
+                                : FindRelationKind(context, name);
   if (kind == RelationKind::kSequence || statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (sequence) MoveSequence(context, *sequence, sequence->schema, statement.newname);
     return sequence.has_value();
   }
-  std::optional<Table> table =
-      kind == RelationKind::kIndex ? LockTableOfIndex(context, name, TreeLockMode::kShared) : LockTable(context, name);
+  std::optional<Table> table = kind == RelationKind::kIndex ? LockTableOfIndex(context, name, TreeLockMode::kShared)
+                                                            : LockAlteredRelation(context, statement.rename_type, name);
   if (!table) return false;
   if (kind == RelationKind::kIndex) {
     RenameIndex(context, *table, *table->FindIndex(name.name), statement.newname);
@@ -82,7 +84,7 @@ bool RenameRelation(ExecutionContext& context, const PgQuery__RenameStmt& statem
 
 // Renames a column or a constraint. Returns false if there is no such table.
 bool RenameTablePart(ExecutionContext& context, const PgQuery__RenameStmt& statement) {
-  std::optional<Table> table = LockTable(context, GetQualifiedName(*statement.relation));
+  std::optional<Table> table = LockTableOrView(context, GetQualifiedName(*statement.relation));
   if (!table) return false;
   const std::string_view old_name = statement.subname;
   if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
@@ -116,7 +118,7 @@ void RenameSchema(ExecutionContext& context, const std::string& old_name, const 
     throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", new_name);
   const SchemaContents contents = ListSchemaContents(context, old_name);
   for (const std::string& name : contents.tables) {
-    if (std::optional<Table> table = LockTable(context, {old_name, name}))
+    if (std::optional<Table> table = LockTableOrView(context, {old_name, name}))
       MoveTable(context, std::move(*table), new_name, name);
   }
   for (const std::string& name : contents.sequences) {
@@ -144,7 +146,7 @@ void ChangeTypeOrSchema(ExecutionContext& context, PgQuery__ObjectType kind, con
 
 // `name` is that of the index, column or constraint that `kind` asks for.
 std::string& FindComment(Table& table, PgQuery__ObjectType kind, std::string_view name) {
-  if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return table.comment;
+  if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE || kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) return table.comment;
   if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return table.FindIndex(name)->comment;
   if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) return table.columns[table.GetColumnIndex(name)].comment;
   if (!HasConstraint(table, name)) throw MakeUndefinedConstraintError(table, name);
@@ -181,7 +183,8 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
   }
   const QualifiedName name = GetQualifiedName(*statement.relation);
   if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
-      FindRelationKind(context, name) == RelationKind::kSequence) {
+      (statement.object_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW &&
+       FindRelationKind(context, name) == RelationKind::kSequence)) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (!sequence) return ReportMissingRelation(context, name, statement.missing_ok != 0);
     RejectFeatureIf(
@@ -190,7 +193,7 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
     if (is_moved(*sequence)) MoveSequence(context, *sequence, statement.newschema, sequence->name);
     return;
   }
-  const std::optional<Table> table = LockTable(context, name);
+  const std::optional<Table> table = LockAlteredRelation(context, statement.object_type, name);
   if (!table) return ReportMissingRelation(context, name, statement.missing_ok != 0);
   if (is_moved(*table)) MoveTable(context, *table, statement.newschema, table->name);
 }
@@ -220,9 +223,11 @@ void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {
     sequence->comment = comment;
     return StoreSequence(context, *sequence);
   }
-  std::optional<Table> table = kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX
-                                   ? LockTableOfIndex(context, name, TreeLockMode::kShared)
-                                   : LockTable(context, name, TreeLockMode::kShared);
+  std::optional<Table> table =
+      kind == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX  ? LockTableOfIndex(context, name, TreeLockMode::kShared)
+      : kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? LockView(context, name, TreeLockMode::kShared)
+      : is_part                                    ? LockTableOrView(context, name, TreeLockMode::kShared)
+                                                   : LockTable(context, name, TreeLockMode::kShared);
   if (!table) return ReportMissingRelation(context, name, /*may_be_missing=*/false);
   FindComment(*table, kind, names.back()) = comment;
   context.catalog.StoreTable(*table);

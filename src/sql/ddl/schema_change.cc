@@ -39,6 +39,18 @@ std::optional<Table> CopyPermittedTable(ExecutionContext& context, const Table* 
   return copy;
 }
 
+// `kind` is a result of Table::GetKindName, or empty for both.
+std::optional<Table> LockRelation(ExecutionContext& context, QualifiedName name, std::string_view kind,
+                                  TreeLockMode mode, Privileges privileges) {
+  return LockFoundTable(context, mode, [&] {
+    const Catalog& part = *context.catalog.ResolveRelation(name);
+    const Table* table = part.FindTable(part.key);
+    if (table == nullptr ? part.HasRelation(part.key) : !kind.empty() && kind != table->GetKindName())
+      throw Error(sql_state::kWrongObjectType, R"("{}" is not a {})", name.name, kind.empty() ? "table" : kind);
+    return CopyPermittedTable(context, table, privileges);
+  });
+}
+
 }  // namespace
 
 void BeginLatestSnapshot(ExecutionContext& context) {
@@ -55,13 +67,19 @@ RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name) {
 
 std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name, TreeLockMode mode,
                                Privileges privileges) {
-  return LockFoundTable(context, mode, [&] {
-    const Catalog& part = *context.catalog.ResolveRelation(name);
-    const Table* table = part.FindTable(part.key);
-    if (table == nullptr && part.HasRelation(part.key))
-      throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
-    return CopyPermittedTable(context, table, privileges);
-  });
+  return LockRelation(context, name, "table", mode, privileges);
+}
+
+std::optional<Table> LockView(ExecutionContext& context, QualifiedName name, TreeLockMode mode) {
+  return LockRelation(context, name, "view", mode, privilege::kOwnership);
+}
+
+std::optional<Table> LockTableOrView(ExecutionContext& context, QualifiedName name, TreeLockMode mode) {
+  return LockRelation(context, name, "", mode, privilege::kOwnership);
+}
+
+std::optional<Table> LockAlteredRelation(ExecutionContext& context, PgQuery__ObjectType kind, QualifiedName name) {
+  return kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? LockView(context, name) : LockTableOrView(context, name);
 }
 
 std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName index_name, TreeLockMode mode) {

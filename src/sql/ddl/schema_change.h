@@ -13,6 +13,7 @@ namespace hexad::sql {
 // Starts a new snapshot, which includes every commit to the tables that the transaction has locked exclusively.
 void BeginLatestSnapshot(ExecutionContext& context);
 
+// A view counts as a table.
 enum class RelationKind { kAbsent, kTable, kIndex, kSequence };
 RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name);
 
@@ -22,6 +23,12 @@ RelationKind FindRelationKind(ExecutionContext& context, QualifiedName name);
 std::optional<Table> LockTable(ExecutionContext& context, QualifiedName name,
                                engine::TreeLockMode mode = engine::TreeLockMode::kExclusive,
                                Privileges privileges = privilege::kOwnership);
+std::optional<Table> LockView(ExecutionContext& context, QualifiedName name,
+                              engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
+std::optional<Table> LockTableOrView(ExecutionContext& context, QualifiedName name,
+                                     engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
+// LockView if a statement names its object as a VIEW, and otherwise LockTableOrView.
+std::optional<Table> LockAlteredRelation(ExecutionContext& context, PgQuery__ObjectType kind, QualifiedName name);
 std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName index_name,
                                       engine::TreeLockMode mode = engine::TreeLockMode::kExclusive);
 // Throws 42P01 if there is no such table.

@@ -18,6 +18,7 @@ struct ObjectKind {
 
 constexpr auto kObjectKinds = std::to_array<ObjectKind>({
     {PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "ALTER TABLE", "DROP TABLE"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_VIEW, "ALTER VIEW", "DROP VIEW"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN, "ALTER TABLE"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT, "ALTER TABLE"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_INDEX, "ALTER INDEX", "DROP INDEX"},
@@ -49,6 +50,9 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
   switch (root.node_case) {
     case HEXAD_AST_KIND(CREATE_STMT):
       return make_plan("CREATE TABLE", ExecuteCreateTable, root.create_stmt);
+    case HEXAD_AST_KIND(VIEW_STMT):
+      CheckCreateViewSyntax(*root.view_stmt);
+      return make_plan("CREATE VIEW", ExecuteCreateView, root.view_stmt);
     case HEXAD_AST_KIND(ALTER_TABLE_STMT): {
       const std::string_view tag = GetObjectKind("ALTER", root.alter_table_stmt->objtype).alter_tag;
       CheckAlterTableSyntax(*root.alter_table_stmt);
@@ -82,11 +86,12 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
       };
       return make_plan(GetObjectKind("DROP", root.drop_stmt->remove_type).drop_tag, execute, root.drop_stmt);
     }
-    case HEXAD_AST_KIND(RENAME_STMT):
-      if (root.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN)
-        GetObjectKind("ALTER", root.rename_stmt->relation_type);
-      return make_plan(GetObjectKind("ALTER", root.rename_stmt->rename_type).alter_tag, ExecuteRename,
-                       root.rename_stmt);
+    case HEXAD_AST_KIND(RENAME_STMT): {
+      const PgQuery__RenameStmt& rename = *root.rename_stmt;
+      const bool is_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
+      return make_plan(GetObjectKind("ALTER", is_column ? rename.relation_type : rename.rename_type).alter_tag,
+                       ExecuteRename, &rename);
+    }
     case HEXAD_AST_KIND(ALTER_OBJECT_SCHEMA_STMT):
       return make_plan(GetObjectKind("ALTER", root.alter_object_schema_stmt->object_type).alter_tag, ExecuteSetSchema,
                        root.alter_object_schema_stmt);

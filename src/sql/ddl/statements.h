@@ -18,6 +18,9 @@ std::unique_ptr<Plan> PlanSchemaStatement(const SessionState& session, const Par
 Table DescribeNewTable(Binder& binder, const ast::CreateTable& statement);
 void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement);
 
+void CheckCreateViewSyntax(const PgQuery__ViewStmt& statement);
+void ExecuteCreateView(Binder& binder, const PgQuery__ViewStmt& statement);
+
 void CheckAlterTableSyntax(const ast::AlterTable& statement);
 // Also binds the statement's types and expressions.
 void CheckAlterTableSupported(Binder& binder, const ast::AlterTable& statement, Table table);

@@ -6,6 +6,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_builds.h"
+#include "sql/ddl/views.h"
 #include "sql/expression/coercion.h"
 #include "sql/expression/deparse.h"
 #include "sql/types/array.h"
@@ -104,6 +105,9 @@ void TableChange::FillLastColumn() {
 
 void TableChange::DropColumn(size_t position, bool is_cascade) {
   const Column& column = table_.columns[position];
+  DropDependentViews(
+      context_, table_, [&column](const ViewReference& reference) { return reference.UsesColumn(column.id); },
+      fmt::format("column {} of table {}", column.name, table_.name), is_cascade);
   std::erase_if(table_.checks, [position](const Check& check) { return UsesColumn(check.condition, position); });
   std::erase_if(table_.foreign_keys,
                 [position](const ForeignKey& key) { return std::ranges::count(key.columns, position) > 0; });
@@ -137,6 +141,8 @@ void TableChange::DropIndexesIf(absl::FunctionRef<bool(const Index&)> predicate,
   };
   std::erase_if(table_.indexes, release_if_dropped);
   if (!table_.HasPrimaryKey() || !release_if_dropped(table_.primary_key)) return;
+  DropDependentViews(context_, table_, std::mem_fn(&ViewReference::uses_primary_key),
+                     fmt::format("the primary key of table {}", table_.name), is_cascade);
   // Rows are stored in key order, and index entries refer to their keys.
   table_.primary_key = {};
   needs_rewrite_ = true;
@@ -147,6 +153,9 @@ void TableChange::ConvertColumn(size_t position, Type type, Expression conversio
   Column& column = table_.columns[position];
   if (conversions_.contains(column.id))
     RejectFeature(fmt::format(R"(changing the type of column "{}" twice)", column.name));
+  if (HasDependentView(context_, table_,
+                       [&column](const ViewReference& reference) { return reference.UsesColumn(column.id); }))
+    throw Error(sql_state::kFeatureNotSupported, R"(cannot alter type of column "{}", which a view uses)", column.name);
   // Binding may have relabeled the column itself.
   const bool is_in_place = IsIdentityConversion(conversion, old_table_, column.id) && IsWidening(column.type, type) &&
                            std::ranges::none_of(table_.indexes, [position](const Index& index) {

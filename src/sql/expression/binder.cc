@@ -9,6 +9,7 @@
 #include "sql/catalog/system_views.h"
 #include "sql/catalog/type_names.h"
 #include "sql/expression/coercion.h"
+#include "sql/expression/view_analysis.h"
 #include "sql/limits.h"
 #include "sql/types/array.h"
 #include "sql/types/interval.h"
@@ -62,7 +63,7 @@ const Table& Binder::ResolveRelation(const ast::Relation& relation) {
     throw Error(sql_state::kWrongObjectType, R"("{}" is not a table)", name.name);
   if (name.schema.empty() && name.name.starts_with("pg_")) RejectFeature(fmt::format("system catalog {}", name.name));
   Error error = MakeUndefinedRelationError(name);
-  error.position = statement_.GetPosition(relation.location);
+  error.position = statement_->GetPosition(relation.location);
   throw std::move(error);
 }
 
@@ -71,13 +72,18 @@ const Table& Binder::ResolveTable(const ast::Relation& relation) {
   if (table.generate_rows != nullptr) {
     throw Error(sql_state::kWrongObjectType, R"("{}" is a sequence or a system view, not a table)", table.name);
   }
+  RejectFeatureIf(table.IsView(), "INSERT, UPDATE, DELETE or COPY on a view");
   return table;
 }
 
 void Binder::RequirePrivileges(const Table& table, Privileges privileges) {
   if (table.generate_rows != nullptr) return;
-  auto requirement = std::ranges::find(requirements_, table.key, &PrivilegeRequirement::table_key);
-  if (requirement == requirements_.end()) requirement = requirements_.insert(requirement, {table.key});
+  const std::string_view view_owner = view_owner_ == nullptr ? std::string_view() : *view_owner_;
+  auto requirement = std::ranges::find_if(requirements_, [&](const PrivilegeRequirement& other) {
+    return other.table_key == table.key && other.view_owner == view_owner;
+  });
+  if (requirement == requirements_.end())
+    requirement = requirements_.insert(requirement, {.table_key = table.key, .view_owner = std::string(view_owner)});
   requirement->privileges |= privileges;
 }
 
@@ -215,7 +221,14 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
   return assignments;
 }
 
-Type Binder::BindType(const ast::TypeName& name) { return ResolveType(statement_, name, context_.catalog); }
+Type Binder::BindType(const ast::TypeName& name) {
+  const Type type = ResolveType(*statement_, name, context_.catalog);
+  if (view_analysis_ != nullptr && IsUserType(type.id)) {
+    view_analysis_->user_types[name.location] = {2 * name.n_names - 1,
+                                                 name.n_array_bounds > 0 ? GetScalarType(type.id) : type.id};
+  }
+  return type;
+}
 
 Expression Binder::CoerceArgument(Expression expression, TypeId type, std::string_view clause) {
   if (expression.type.id != TypeId::kUnknown && !CanCast(expression.type.id, type, CastContext::kAssignment)) {
@@ -246,6 +259,11 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
         expression.value = EncodeInterval(ParseInterval(text, type.modifier));
       } else {
         DecodeValue(type.id, Format::kText, text, context_.GetValueContext(), expression.value);
+      }
+      if (const int location = std::exchange(expression.detail, 0);
+          view_analysis_ != nullptr && location != 0 &&
+          (NeedsResolver(type.id) || GetScalarType(type.id) == TypeId::kTimestampTz)) {
+        view_analysis_->constants[location] = MakeConstant(type.id, expression.value);
       }
     }
     expression.type = {type.id};
@@ -295,7 +313,7 @@ Type Binder::UnifyTypes(std::vector<Expression>& items, std::string_view clause)
 }
 
 Expression Binder::BindConstant(const ast::Constant& constant) {
-  Literal literal = statement_.GetLiteral(constant);
+  Literal literal = statement_->GetLiteral(constant);
   CountNodes(literal.text.size() / kLiteralBytesPerNode);
   switch (literal.kind) {
     case Literal::Kind::kNull:
@@ -303,7 +321,10 @@ Expression Binder::BindConstant(const ast::Constant& constant) {
     case Literal::Kind::kBoolean:
       return MakeConstant(TypeId::kBoolean, static_cast<int64_t>(literal.text == "true"));
     case Literal::Kind::kString:
-      return MakeConstant(TypeId::kUnknown, std::move(literal.text));
+      // Coerce reads the location, and clears it.
+      return {.type = {TypeId::kUnknown},
+              .detail = view_analysis_ != nullptr ? constant.location : 0,
+              .value = std::move(literal.text)};
     case Literal::Kind::kNumber:
       break;
   }

@@ -27,6 +27,7 @@ struct Assignment {
 };
 
 class QueryBinder;
+struct ViewAnalysis;
 
 // Returns the part of the catalog that holds a relation, which it may lock first.
 using TableResolver = std::function<std::shared_ptr<const Catalog>(const ast::Relation& relation)>;
@@ -36,9 +37,9 @@ class Binder {
  public:
   // Extends `parameter_types` as needed, and replaces its kUnknown entries. If it is null, parameters are errors.
   Binder(const ParsedStatement& statement, ExecutionContext& context, std::vector<TypeId>* parameter_types)
-      : statement_(statement), context_(context), parameter_types_(parameter_types) {}
+      : statement_(&statement), context_(context), parameter_types_(parameter_types) {}
 
-  [[nodiscard]] const ParsedStatement& GetStatement() const { return statement_; }
+  [[nodiscard]] const ParsedStatement& GetStatement() const { return *statement_; }
   [[nodiscard]] ExecutionContext& GetContext() const { return context_; }
   // The part of the catalog that owns the table that was resolved last. Null if none was.
   [[nodiscard]] const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
@@ -51,9 +52,11 @@ class Binder {
   void SetCatalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
   // For the tables of a query, which may be several.
   void SetTableResolver(TableResolver resolver) { table_resolver_ = std::move(resolver); }
+  // For CREATE VIEW, which only analyzes its query.
+  void SetViewAnalysis(ViewAnalysis& analysis) { view_analysis_ = &analysis; }
   [[nodiscard]] const std::vector<TypeId>& GetSlotTypes() const { return slot_types_; }
 
-  // These throw 42P01. The second refuses system views.
+  // These throw 42P01. The second refuses views.
   const Table& ResolveRelation(const ast::Relation& relation);
   const Table& ResolveTable(const ast::Relation& relation);
 
@@ -167,7 +170,8 @@ class Binder {
   Expression MakeArithmetic(ArithmeticOperator arithmetic, std::string_view name, Expression left, Expression right);
   Expression MakeConcatenation(Expression left, Expression right);
 
-  const ParsedStatement& statement_;
+  // While a view's query is being bound, that query.
+  const ParsedStatement* statement_;
   ExecutionContext& context_;
   std::vector<TypeId>* parameter_types_;
   std::shared_ptr<const Catalog> catalog_;
@@ -180,6 +184,9 @@ class Binder {
   std::vector<TypeId> slot_types_;
   size_t node_count_ = 0;
   std::vector<PrivilegeRequirement> requirements_;
+  // Set while a view's query is being bound.
+  const std::string* view_owner_ = nullptr;
+  ViewAnalysis* view_analysis_ = nullptr;
   bool has_column_reference_ = false;
   size_t expression_depth_ = 0;
 };

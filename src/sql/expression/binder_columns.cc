@@ -4,7 +4,9 @@
 #include "sql/binder/query.h"
 #include "sql/catalog/system_views.h"
 #include "sql/expression/binder.h"
+#include "sql/expression/view_analysis.h"
 #include "sql/limits.h"
+#include "sql/parser/identifier.h"
 
 namespace hexad::sql {
 namespace {
@@ -135,6 +137,18 @@ std::optional<Expression> FindRowMarker(const ScopeEntry& entry, const Scope& le
   return MakeConstant(TypeId::kBoolean, ConvertBoolean(true));
 }
 
+// A name for a column of `entry`, which is qualified unless only a join without an alias has that column.
+std::string FormatColumnReference(const Scope& level, const ScopeEntry& entry, size_t index) {
+  const std::string& name = entry.table->columns[index].name;
+  const Expression value = entry.GetValue(index);
+  for (const ScopeEntry& other : entry.name.empty() ? level.GetVisibleEntries() : std::span(&entry, 1)) {
+    const std::optional<size_t> column = other.name.empty() ? std::nullopt : other.table->FindColumn(name);
+    if (column && (&other == &entry || AreExpressionsEqual(other.GetValue(*column), value)))
+      return fmt::format("{}.{}", QuoteIdentifier(std::string(other.name)), QuoteIdentifier(name));
+  }
+  return QuoteIdentifier(name);
+}
+
 }  // namespace
 
 std::string_view DeriveColumnName(const ast::Node& node) { return DeriveOutputName(&node).text; }
@@ -172,7 +186,10 @@ void Binder::AddToScope(const Table& table, const ast::Relation& relation) {
 
 Expression Binder::ImportValue(Expression value, Scope& owner, Scope& level) {
   has_column_reference_ = true;
-  if (&level == &owner) return value;
+  if (&level == &owner) {
+    if (view_analysis_ != nullptr) view_analysis_->RecordColumns(value);
+    return value;
+  }
   value = ImportValue(std::move(value), owner, *level.parent);
   if (level.captures == nullptr) {
     ReplaceNodes(value, [&owner](Expression& node) {
@@ -207,6 +224,7 @@ std::optional<Expression> Binder::FindColumn(std::string_view qualifier, std::st
 Expression Binder::BindColumnReference(const ast::ColumnReference& reference) {
   const std::string_view name = GetNames(HEXAD_AST_LIST(reference, fields)).back();
   const std::string_view qualifier = GetQualifier(reference, scope_);
+  if (view_analysis_ != nullptr && reference.n_fields == 3) view_analysis_->replacements[reference.location] = {2};
   std::optional<Expression> value = FindColumn(qualifier, name);
   if (!value && name == "tableoid") value = BindTableOid(qualifier);
   if (!value) ThrowUndefinedColumn(reference);
@@ -275,7 +293,7 @@ void Binder::ThrowUndefinedColumn(const ast::ColumnReference& reference) const {
     }
   }
   Error error(sql_state::kUndefinedColumn, R"(column "{}" does not exist)", name);
-  error.position = statement_.GetPosition(reference.location);
+  error.position = statement_->GetPosition(reference.location);
   throw std::move(error);
 }
 
@@ -323,13 +341,19 @@ void Binder::ExpandStar(const ast::ColumnReference& reference, OutputList& outpu
   Scope* const level = qualifier.empty() ? scope_ : FindLevelOfTable(scope_, qualifier);
   if (level == nullptr) ThrowMissingTable(qualifier);
   if (level->entries.empty()) throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");
+  std::vector<std::string> column_names;
   for (const ScopeEntry& entry : level->GetVisibleEntries()) {
     if (qualifier.empty() ? !entry.are_columns_visible : qualifier != entry.name) continue;
     for (size_t index = 0; index < entry.table->columns.size(); ++index) {
       const Column& column = entry.table->columns[index];
       RejectFeatureIf(column.name.find('\0') != std::string::npos, "a composite value");
       AddOutput(column.name, ImportValue(CopyExpression(entry.GetValue(index)), *level, *scope_), outputs);
+      if (view_analysis_ != nullptr) column_names.push_back(FormatColumnReference(*level, entry, index));
     }
+  }
+  if (view_analysis_ != nullptr) {
+    view_analysis_->replacements[reference.location] = {2 * reference.n_fields - 1,
+                                                        fmt::format("{}", fmt::join(column_names, ", "))};
   }
 }
 

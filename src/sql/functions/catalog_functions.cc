@@ -87,6 +87,16 @@ Value FormatConstraint(const Arguments& arguments) {
   return {};
 }
 
+Value FormatView(const Arguments& arguments) {
+  const Oid oid = arguments.GetType(0) == kText
+                      ? arguments.context.object_resolver.ParseObjectName(kRegclass, arguments.GetText(0))
+                      : GetOid(arguments);
+  const std::shared_ptr<const Catalog> catalog = GetListedCatalog(arguments.context);
+  const Table* const view = catalog->FindTableByOid(oid);
+  if (view == nullptr || !view->IsView()) return {};
+  return FormatViewDefinition(*catalog, *view, arguments.context.GetValueContext());
+}
+
 // A `catalog_oid` of 0 matches all.
 Value FindComment(const Arguments& arguments, Oid catalog_oid, int64_t column) {
   const std::shared_ptr<const Catalog> catalog = GetListedCatalog(arguments.context);
@@ -263,8 +273,14 @@ void AddCatalogFunctions(FunctionList& list) {
   list.push_back({"pg_size_pretty", {kInt8}, kText, FormatSize});
   list.push_back({"pg_typeof", {kAnyType}, kRegtype, GetArgumentType, Volatility::kStable, /*is_strict=*/false});
 
-  // There are no triggers, rules, views, partitions, statistics objects or user-defined functions.
-  for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef", "pg_get_viewdef"}) {
+  for (const TypeId type : {kOid, kText}) {
+    add("pg_get_viewdef", {type}, kText, FormatView);
+    add("pg_get_viewdef", {type, kBoolean}, kText, FormatView);
+  }
+  add("pg_get_viewdef", {kOid, kInt4}, kText, FormatView);
+
+  // There are no triggers, rules, partitions, statistics objects or user-defined functions.
+  for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
     add(name, {kOid}, kText, GetNull);
     add(name, {kOid, kBoolean}, kText, GetNull);
   }

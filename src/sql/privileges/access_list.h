@@ -66,6 +66,8 @@ struct PrivilegeRequirement {
   std::string table_key;
   // All of them.
   Privileges privileges = 0;
+  // If a view reads the table, its owner needs them instead of the current role.
+  std::string view_owner;
 };
 
 }  // namespace hexad::sql

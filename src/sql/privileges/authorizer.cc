@@ -12,6 +12,16 @@ std::string FormatRefusal(std::string_view kind, std::string_view name, Privileg
                      kind, name);
 }
 
+Privileges GetPrivileges(const std::set<std::string, std::less<>>& roles, std::string_view owner,
+                         const AccessList& access) {
+  // An object that records no owner belongs to the unrestricted users.
+  Privileges privileges = !owner.empty() && roles.contains(owner) ? ~access.revoked_from_owner : 0;
+  for (const AccessList::Grant& grant : access.grants) {
+    if (roles.contains(grant.grantee)) privileges |= grant.privileges;
+  }
+  return privileges;
+}
+
 }  // namespace
 
 std::set<std::string, std::less<>> ListInheritedRoles(const RoleMembers& roles, std::string_view role) {
@@ -43,19 +53,10 @@ uint64_t Authorizer::GetVersion() {
   return version_;
 }
 
-Privileges Authorizer::GetPrivileges(std::string_view owner, const AccessList& access) const {
-  // An object that records no owner belongs to the unrestricted users.
-  Privileges privileges = !owner.empty() && inherited_roles_.contains(owner) ? ~access.revoked_from_owner : 0;
-  for (const AccessList::Grant& grant : access.grants) {
-    if (inherited_roles_.contains(grant.grantee)) privileges |= grant.privileges;
-  }
-  return privileges;
-}
-
 // NOLINTNEXTLINE(performance-unnecessary-value-param): UpdateRoles may free the originals.
 bool Authorizer::HasAnyPrivilege(std::string owner, AccessList access, Privileges privileges) {
   UpdateRoles();
-  return (GetPrivileges(owner, access) & privileges) != 0;
+  return (GetPrivileges(inherited_roles_, owner, access) & privileges) != 0;
 }
 
 bool Authorizer::HasPrivilege(const Table& table, Privileges privileges) {
@@ -67,8 +68,8 @@ bool Authorizer::HasPrivilege(const Sequence& sequence, Privileges privileges) {
 }
 
 bool Authorizer::MayShowValues(const Table& table) const {
-  return !IsRestricted() ||
-         (current_role_ == GetCurrentRole() && (GetPrivileges(table.owner, table.access) & privilege::kSelect) != 0);
+  return !IsRestricted() || (current_role_ == GetCurrentRole() &&
+                             (GetPrivileges(inherited_roles_, table.owner, table.access) & privilege::kSelect) != 0);
 }
 
 template <typename Object>
@@ -83,7 +84,7 @@ void Authorizer::CheckObject(std::string_view kind, const Object& object, const 
 }
 
 void Authorizer::CheckPrivilege(const Table& table, Privileges privileges) {
-  CheckObject("table", table, table.access, privileges);
+  CheckObject(table.GetKindName(), table, table.access, privileges);
 }
 
 void Authorizer::CheckPrivilege(const Sequence& sequence, Privileges privileges) {
@@ -100,15 +101,29 @@ void Authorizer::CheckSchemaPrivilege(std::string_view schema_name, Privileges p
 }
 
 void Authorizer::CheckRequirements(std::span<const PrivilegeRequirement> requirements) {
-  for (const auto& [table_key, privileges] : requirements) {
+  for (const auto& [table_key, privileges, view_owner] : requirements) {
     const std::shared_ptr<const Catalog> part = context_.catalog.GetPart(table_key);
     const Table* const table = part->FindTable(table_key);
     // A statement that only plans another, such as DECLARE, does not lock that one's tables.
     if (table == nullptr) throw MakeUndefinedRelationError(SplitRelationKey(table_key));
+    if (!view_owner.empty()) {
+      CheckViewOwnerMayRead(view_owner, *table);
+      continue;
+    }
     for (Privileges flag = 1; flag <= privileges; flag <<= 1) {
       if ((privileges & flag) != 0) CheckPrivilege(*table, flag);
     }
   }
+}
+
+void Authorizer::CheckViewOwnerMayRead(const std::string& view_owner, const Table& table) {
+  const std::shared_ptr<const Catalog> part = context_.catalog.GetPart(kRolesKey);
+  if ((GetPrivileges(ListInheritedRoles(part->roles, view_owner), table.owner, table.access) & privilege::kSelect) != 0)
+    return;
+  // A member of a role can give it a view, so the role gains nothing from an unrestricted user of the same name.
+  const auto& is_unrestricted_user = context_.session_options.is_unrestricted_user;
+  if (!part->roles.contains(view_owner) && is_unrestricted_user != nullptr && is_unrestricted_user(view_owner)) return;
+  Refuse(FormatRefusal(table.GetKindName(), table.name, privilege::kSelect));
 }
 
 void Authorizer::CheckMembership(std::string_view role) {

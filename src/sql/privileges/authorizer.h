@@ -56,8 +56,7 @@ class Authorizer {
 
  private:
   void UpdateRoles();
-  // With the roles of the last update.
-  [[nodiscard]] Privileges GetPrivileges(std::string_view owner, const AccessList& access) const;
+  void CheckViewOwnerMayRead(const std::string& view_owner, const Table& table);
   // The arguments are copies, since they may come from the catalog.
   bool HasAnyPrivilege(std::string owner, AccessList access, Privileges privileges);
   template <typename Object>

@@ -190,7 +190,8 @@ void StatementPreparer::BeginUncheckedStatement(SessionStatement& statement) {
   }
   if (!TryLockPlannedTable(statement)) [[unlikely]] {
     LockTableAndUpdatePlan(statement);
-    if (statement.plan->table == nullptr) return;
+    // A view has taken the table's name.
+    if (statement.plan->table == nullptr) return BeginUncheckedStatement(statement);
   }
   if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
   // Not at Parse, whose reply would then wait for a commit that may never become durable.
@@ -259,6 +260,7 @@ void StatementPreparer::AvoidIndexesNewerThanSnapshot(SessionStatement& statemen
   size_t index_count = SIZE_MAX;
   bool has_newer_index = false;
   const auto add_table = [&](const Table& table) {
+    if (table.IsView()) return;
     const size_t usable_count = context_.catalog.CountIndexesInSnapshot(table);
     has_newer_index |= usable_count < table.indexes.size();
     index_count = std::min(index_count, usable_count);

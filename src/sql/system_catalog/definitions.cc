@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog_entry.h"
+#include "sql/catalog/system_views.h"
+#include "sql/catalog/view.h"
 #include "sql/parser/identifier.h"
 
 namespace hexad::sql {
@@ -150,6 +152,19 @@ std::optional<std::string> FormatReferencedExpression(std::string_view reference
     return fmt::format("{}", fmt::join(keys, ", "));
   }
   return std::nullopt;
+}
+
+std::string FormatViewDefinition(const Catalog& catalog, const Table& view, const ValueContext& context) {
+  const auto find_relation = [&catalog](const ViewReference& reference) {
+    return IsSystemSchema(reference.schema) ? FindSystemView(reference.schema, reference.name)
+                                            : catalog.FindTableByOid(reference.oid);
+  };
+  const std::string query = FormatViewQuery(*view.view, find_relation, context, /*omits_visible_schemas=*/true);
+  if (std::ranges::equal(view.columns, view.view->output_names, {}, &Column::name)) return fmt::format(" {};", query);
+  std::vector<std::string> names;
+  names.reserve(view.columns.size());
+  for (const Column& column : view.columns) names.push_back(QuoteIdentifier(column.name));
+  return fmt::format(" SELECT {0} FROM ({1}) renamed({0});", fmt::format("{}", fmt::join(names, ", ")), query);
 }
 
 }  // namespace hexad::sql

@@ -60,4 +60,7 @@ struct ExpressionReference {
 std::optional<std::string> FormatReferencedExpression(std::string_view reference, const Table& table,
                                                       const DeparseOptions& options);
 
+// For pg_get_viewdef: a query that names its outputs as `view` names its columns.
+std::string FormatViewDefinition(const Catalog& catalog, const Table& view, const ValueContext& context);
+
 }  // namespace hexad::sql

@@ -53,9 +53,6 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
     {3541, "pg_range",
      "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, rngcanonical regproc, "
      "rngsubdiff regproc"},
-    {2618, "pg_rewrite",
-     "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action "
-     "text"},
     {3596, "pg_seclabel", "objoid oid, classoid oid, objsubid int4, provider text, label text"},
     {12099, "pg_seclabels",
      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, provider text, label "
@@ -82,7 +79,6 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
      "regproc, prslextype regproc"},
     {3764, "pg_ts_template", "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc"},
     {1418, "pg_user_mapping", "oid oid, umuser oid, umserver oid, umoptions _text"},
-    {12028, "pg_views", "schemaname name, viewname name, viewowner name, definition text"},
 });
 
 }  // namespace

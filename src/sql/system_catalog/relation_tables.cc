@@ -1,8 +1,10 @@
 // The tables of pg_catalog that describe tables, indexes and sequences.
 #include <array>
+#include <set>
 
 #include "sql/catalog/sequence_state.h"
 #include "sql/catalog/system_views.h"
+#include "sql/catalog/view.h"
 #include "sql/privileges/authorizer.h"
 #include "sql/system_catalog/definitions.h"
 #include "sql/system_catalog/system_table.h"
@@ -29,15 +31,20 @@ void ListClasses(RowList& rows) {
     AddRelation(rows, table.oid, table.schema, table.name, "", IsDerivedView(table) ? "v" : "r", table.columns.size());
   }
   for (const auto& [key, table] : rows.catalog->tables) {
-    AddRelation(rows, table.oid, table.schema, table.name, table.owner, "r", table.columns.size());
+    AddRelation(rows, table.oid, table.schema, table.name, table.owner, table.IsView() ? "v" : "r",
+                table.columns.size());
+    rows.SetFields({{"relacl", FormatAccessList(table.access, table.owner, privilege::kAllOfTable)}});
+    if (table.IsView()) {
+      rows.SetFields({{"relfilenode", 0}, {"relhasrules", true}});
+      continue;
+    }
     rows.SetFields({{"relam", kHeapMethodOid},
                     {"relhasindex", !table.ListIndexes().empty()},
                     {"relchecks", table.checks.size()},
                     // Tools look for foreign keys only in such tables.
                     {"relhastriggers",
                      !table.foreign_keys.empty() || std::ranges::any_of(table.ListIndexes(), &Index::is_referenced)},
-                    {"relreplident", "d"},
-                    {"relacl", FormatAccessList(table.access, table.owner, privilege::kAllOfTable)}});
+                    {"relreplident", "d"}});
     for (const Index* index : table.ListIndexes()) {
       AddRelation(rows, index->oid, table.schema, index->name, table.owner, "i",
                   index->columns.size() + index->included_columns.size());
@@ -228,7 +235,30 @@ void AddExpressionDependencies(RowList& rows, ObjectAddress dependent, const Exp
   });
 }
 
+// PostgreSQL stores a view's query as a rule.
+Oid GetRuleOid(const Table& view) { return view.oid + 1; }
+
+void AddViewDependencies(RowList& rows, const Table& view) {
+  const ObjectAddress rule{kPgRewriteOid, GetRuleOid(view)};
+  AddDependency(rows, rule, {kPgClassOid, view.oid}, "i");
+  std::set<std::tuple<Oid, Oid, uint32_t>> objects;
+  for (const Oid oid : view.view->ListNamedObjects())
+    objects.emplace(rows.catalog->enum_types.contains(oid) ? kPgTypeOid : kPgClassOid, oid, 0);
+  for (const ViewReference& reference : view.view->references) {
+    const Table* const table =
+        reference.kind == ViewReference::Kind::kRelation ? rows.catalog->FindTableByOid(reference.oid) : nullptr;
+    if (table == nullptr) continue;
+    if (std::ranges::none_of(reference.columns, &ViewColumn::is_used)) objects.emplace(kPgClassOid, table->oid, 0);
+    for (const ViewColumn& column : reference.columns) {
+      if (column.is_used) objects.emplace(kPgClassOid, table->oid, column.id);
+    }
+    if (reference.uses_primary_key) objects.emplace(kPgConstraintOid, table->primary_key.oid, 0);
+  }
+  for (const auto& [catalog, oid, column] : objects) AddDependency(rows, rule, {catalog, oid, column}, "n");
+}
+
 void AddTableDependencies(RowList& rows, const Table& table) {
+  if (table.IsView()) AddViewDependencies(rows, table);
   AddSchemaDependency(rows, {kPgClassOid, table.oid}, table.schema);
   for (const Column& column : table.columns) {
     const ObjectAddress address{kPgClassOid, table.oid, column.id};
@@ -313,10 +343,27 @@ void ListSequences(RowList& rows) {
 
 void ListTables(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
+    if (table.IsView()) continue;
     rows.AddRow({{"schemaname", table.schema},
                  {"tablename", table.name},
                  {"tableowner", GetOwnerName(table.owner)},
                  {"hasindexes", !table.ListIndexes().empty()}});
+  }
+}
+
+void ListViews(RowList& rows) {
+  for (const auto& [key, table] : rows.catalog->tables) {
+    if (!table.IsView()) continue;
+    rows.AddRow({{"schemaname", table.schema},
+                 {"viewname", table.name},
+                 {"viewowner", GetOwnerName(table.owner)},
+                 {"definition", FormatViewDefinition(*rows.catalog, table, rows.context.GetValueContext())}});
+  }
+}
+
+void ListRules(RowList& rows) {
+  for (const auto& [key, table] : rows.catalog->tables) {
+    if (table.IsView()) rows.AddRow({{"oid", GetRuleOid(table)}, {"ev_class", table.oid}});
   }
 }
 
@@ -378,6 +425,12 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
      "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f, hastriggers "
      "bool=f, rowsecurity bool=f",
      ListTables},
+    {12028, "pg_views", "schemaname name, viewname name, viewowner name, definition text", ListViews},
+    {kPgRewriteOid, "pg_rewrite",
+     "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, is_instead bool=t, ev_qual "
+     "text, "
+     "ev_action text",
+     ListRules},
     {12043, "pg_indexes", "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
      ListIndexDefinitions},
 });

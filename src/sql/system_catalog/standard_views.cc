@@ -35,7 +35,17 @@ void ListSchemas(RowList& rows) {
 void ListTables(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     AddObject(rows, "table", table.schema, table.name);
-    rows.SetFields({{"table_type", "BASE TABLE"}, {"is_insertable_into", "YES"}, {"is_typed", "NO"}});
+    rows.SetFields({{"table_type", table.IsView() ? "VIEW" : "BASE TABLE"},
+                    {"is_insertable_into", FormatFlag(!table.IsView())},
+                    {"is_typed", "NO"}});
+  }
+}
+
+void ListViews(RowList& rows) {
+  for (const auto& [key, table] : rows.catalog->tables) {
+    if (!table.IsView()) continue;
+    AddObject(rows, "table", table.schema, table.name);
+    rows.SetFields({{"view_definition", FormatViewDefinition(*rows.catalog, table, rows.context.GetValueContext())}});
   }
 }
 
@@ -90,7 +100,7 @@ void ListColumns(RowList& rows) {
                       {"is_identity", "NO"},
                       {"identity_cycle", "NO"},
                       {"is_generated", "NEVER"},
-                      {"is_updatable", "YES"}});
+                      {"is_updatable", FormatFlag(!table.IsView())}});
       if (HasDefault(column))
         rows.SetFields(
             {{"column_default", FormatExpression(*column.default_value, table, {rows.context.GetValueContext()})}});
@@ -277,9 +287,11 @@ constexpr auto kViews = std::to_array<SystemTableDefinition>({
      "delete_rule varchar",
      ListForeignKeys},
     {13010, "views",
-     "table_catalog name, table_schema name, table_name name, view_definition varchar, check_option varchar, "
-     "is_updatable varchar, is_insertable_into varchar, is_trigger_updatable varchar, is_trigger_deletable varchar, "
-     "is_trigger_insertable_into varchar"},
+     "table_catalog name, table_schema name, table_name name, view_definition varchar, check_option varchar=NONE, "
+     "is_updatable varchar=NO, is_insertable_into varchar=NO, is_trigger_updatable varchar=NO, is_trigger_deletable "
+     "varchar=NO, "
+     "is_trigger_insertable_into varchar=NO",
+     ListViews},
 });
 
 }  // namespace

@@ -27,6 +27,7 @@ inline constexpr Oid kPgClassOid = 1259;
 inline constexpr Oid kPgAttrdefOid = 2604;
 inline constexpr Oid kPgConstraintOid = 2606;
 inline constexpr Oid kPgNamespaceOid = 2615;
+inline constexpr Oid kPgRewriteOid = 2618;
 
 // A value for the column `name`.
 struct Field {

@@ -2,7 +2,7 @@
 """A query string with an unsupported schema change after COMMIT commits its first part before it fails with 0A000.
 
 Usage: unsupported_command_after_commit_runs_half.py BINARY [control].
-The control uses CREATE VIEW, which is refused first.
+The control uses CREATE MATERIALIZED VIEW, which is refused first.
 """
 from harness import Fault, run_case
 
@@ -12,7 +12,7 @@ COMMANDS = [
     "CREATE TABLE entries (id int, EXCLUDE (id WITH =))",
     "CREATE INDEX ON accounts USING hash (balance)",
 ]
-CONTROL_COMMANDS = ["CREATE VIEW balances AS SELECT balance FROM accounts"]
+CONTROL_COMMANDS = ["CREATE MATERIALIZED VIEW balances AS SELECT balance FROM accounts"]
 
 
 def check_query_strings(cluster, is_control):
