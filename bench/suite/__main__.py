@@ -22,6 +22,7 @@ from . import (application_scenarios, fault_scenarios, hot_row_scenarios, peer_s
 from .backup_scenarios import measure_backup, measure_restore
 from .context import BenchmarkError, Context
 from .outage_scenarios import measure_outages
+from .report_scenarios import measure_reports
 from .results import Result, format_table, plot_latency, write_json
 from .schema_scenarios import measure_foreign_key, measure_identity_keys, measure_online_index, measure_outbox
 from .segment_scenarios import measure_full_segment_repair, measure_segment_repair
@@ -53,6 +54,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "foreign-key": measure_foreign_key,
     "outbox": measure_outbox,
     "index": measure_online_index,
+    "reports": measure_reports,
     "settlement": throughput_scenarios.measure_settlement,
     "connections": throughput_scenarios.measure_connections,
     "overload": throughput_scenarios.measure_overload,
