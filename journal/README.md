@@ -79,6 +79,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Recovery and catching up on slow links](decisions/slow_links.md)
 - [Parsing and executing SQL](decisions/sql_execution.md)
 - [Joins, grouping and subqueries beside the single-table plans](decisions/query_executor.md)
+- [Month-end reports on several threads](decisions/parallel_queries.md)
+- [Views that survive renames](decisions/views.md)
 - [A pg_catalog that is generated from the schema](decisions/system_catalog.md)
 - [Reacting to a fault at 600 nodes](decisions/storms.md)
 - [The time that scripts/test takes](decisions/test_time.md)

@@ -11,6 +11,7 @@
 namespace hexad {
 namespace {
 
+constexpr size_t kMaxDefaultQueryThreadCount = 8;
 constexpr int kMaxThreadCount = 256;
 
 struct DefaultPorts {
@@ -159,6 +160,11 @@ void ReadServerOptions(TableReader& table, const MachineResources& machine, Proc
   frontend.client_address = FormatAddress(process.host, process.service_port);
   frontend.session_thread_count = std::clamp<size_t>(machine.core_count * 3 / 4, 1, kMaxThreadCount);
   table.ReadInteger("session_thread_count", frontend.session_thread_count, 1, kMaxThreadCount);
+  size_t& query_thread_count = process.server.database.worker_thread_count;
+  // The engine has state for a limited number of loops.
+  const size_t max_query_thread_count = kMaxThreadCount - frontend.session_thread_count;
+  query_thread_count = std::min({machine.core_count / 4, kMaxDefaultQueryThreadCount, max_query_thread_count});
+  table.ReadInteger("query_thread_count", query_thread_count, 0, max_query_thread_count);
   table.ReadInteger("max_connections", frontend.max_connections, 1, 100'000);
   table.ReadBoolean("require_tls", frontend.require_tls);
   table.ReadDuration("commit_timeout", frontend.commit_timeout);

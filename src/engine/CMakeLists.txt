@@ -8,6 +8,7 @@ hexad_add_library(engine
     btree/node_edits.cc
     btree/old_version_reader.cc
     btree/overflow.cc
+    btree/range_division.cc
     btree/scan_read_ahead.cc
     btree/snapshot_reader.cc
     btree/stamp_reset_log.cc

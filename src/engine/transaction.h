@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "protocol/lsn.h"
@@ -130,6 +131,9 @@ class Transaction {
   virtual void HideLaterWrites() = 0;
   // Takes the statement's snapshot if it has none yet, so that the statement can continue after other statements.
   virtual std::unique_ptr<ReadView> SaveReadView() = 0;
+  // The same, for other transactions to restore, also on other threads. What they read then needs no output barrier but
+  // this session's. Returns null if that does not hold, or if the statement would see writes of its own transaction.
+  virtual std::unique_ptr<ReadView> ShareReadView() = 0;
   // Follows BeginStatement at the same isolation level. The statement reads at `view`, with all later writes hidden.
   virtual void RestoreReadView(const ReadView& view) = 0;
 
@@ -164,6 +168,9 @@ class Transaction {
   // Roughly the share of the tree's leaves that `range` spans at the snapshot, from inner nodes only. Zero for a range
   // within one leaf.
   virtual double EstimateRangeFraction(TreeId tree, const KeyRange& range) = 0;
+  // Divides `range` into ascending ranges with similar numbers of leaves, from inner nodes only. Returns none if it
+  // spans only a few hundred leaves.
+  virtual std::vector<KeyRange> DivideRange(TreeId tree, const KeyRange& range) = 0;
 
   // Reads at the snapshot, with the transaction's own writes. Never waits for a lock. A tree that does not exist at
   // the snapshot is empty.

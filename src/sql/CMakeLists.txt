@@ -56,6 +56,7 @@ hexad_add_library(sql
     executor/execution.cc
     executor/join_nodes.cc
     executor/node.cc
+    executor/parallel_scan.cc
     executor/query_memory.cc
     executor/query_plan.cc
     executor/row_nodes.cc
@@ -98,11 +99,13 @@ hexad_add_library(sql
     optimizer/conditions.cc
     optimizer/join_planner.cc
     optimizer/optimizer.cc
+    optimizer/parallel_plans.cc
     parser/identifier.cc
     parser/parser.cc
     parser/query_shape.cc
     parser/redaction.cc
     parser/syntax.cc
+    parser/syntax_equality.cc
     parser/tokens.cc
     privileges/access_list.cc
     privileges/audit_log.cc

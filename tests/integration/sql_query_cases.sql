@@ -133,3 +133,10 @@ SELECT row_to_json(w) FROM whole w GROUP BY tags
 UPDATE whole SET "a ""b" = 'y' RETURNING to_jsonb(whole)
 SELECT id % 2, id, sum(id) OVER (PARTITION BY id % 2 ORDER BY id DESC), rank() OVER (ORDER BY id) FROM generate_series(1, 9) id ORDER BY id -- ordered
 SELECT id % 2, id, sum(id) OVER (PARTITION BY id % 2 ORDER BY id DESC) FROM generate_series(1, 9) id ORDER BY 1, 2 DESC LIMIT 7 -- ordered
+SELECT DISTINCT ON ((SELECT n % 3)) (SELECT n % 3), n FROM generate_series(1, 9) n ORDER BY (SELECT n % 3), n DESC -- ordered
+SELECT DISTINCT (SELECT n % 3) FROM generate_series(1, 9) n ORDER BY (SELECT n % 3) DESC -- ordered
+SELECT DISTINCT (SELECT n % 3) FROM generate_series(1, 9) n ORDER BY (SELECT n % 4)
+SELECT (SELECT n % 3), count(*) FROM generate_series(1, 9) n GROUP BY (SELECT n % 3) HAVING (SELECT n % 3) > 0
+SELECT (SELECT n % 3), (SELECT n % 3), n IN (SELECT 2) FROM generate_series(1, 9) n WHERE n IN (SELECT 2)
+SELECT (SELECT n % 3), (SELECT n % 2), n IN (SELECT 2) FROM generate_series(1, 9) n WHERE n IN (SELECT 2)
+SELECT 1e37::numeric + 0.01, 1e37::numeric > 0.01, -1e37::numeric < 1e-40, 1.50 = 1.5, 2 - 0.25, 99999999999999999999999999999999999999 - 0.1

@@ -28,6 +28,7 @@ class SessionTransaction final : public Transaction {
   void ResumeStatement(TimePoint deadline) override;
   void HideLaterWrites() override { visible_write_count_ = write_set_.GetWriteCount(); }
   std::unique_ptr<ReadView> SaveReadView() override;
+  std::unique_ptr<ReadView> ShareReadView() override;
   void RestoreReadView(const ReadView& view) override;
   Lsn ObserveLastCommit() override;
   void AdvanceSnapshot(Lsn lsn) override;
@@ -44,6 +45,7 @@ class SessionTransaction final : public Transaction {
   bool IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
+  std::vector<KeyRange> DivideRange(TreeId tree, const KeyRange& range) override;
   bool Get(TreeId tree, std::string_view key, std::string& value) override;
   std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) override;
 

@@ -1,6 +1,7 @@
 // The part of SessionTransaction that reads at snapshots, and records what the session has observed.
 #include <algorithm>
 
+#include "engine/btree/range_division.h"
 #include "engine/error.h"
 #include "engine/transaction/session_transaction.h"
 #include "runtime/fiber.h"
@@ -23,6 +24,11 @@ std::unique_ptr<ReadView> SessionTransaction::SaveReadView() {
   view->writes = write_set_.GetPosition();
   has_read_snapshot_ = true;
   return view;
+}
+
+std::unique_ptr<ReadView> SessionTransaction::ShareReadView() {
+  const bool has_own_changes = write_set_.GetWriteCount() > 0 || !created_trees_.empty();
+  return has_own_changes || GetStatementSnapshot().GetLsn() > observed_lsn_ ? nullptr : SaveReadView();
 }
 
 void SessionTransaction::RestoreReadView(const ReadView& view) {
@@ -55,6 +61,11 @@ bool SessionTransaction::IsRangeInOneCachedLeaf(TreeId tree, std::string_view fi
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
   const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
   return version ? reader_.EstimateRangeFraction(version->root, range, version->lsn) : 0;
+}
+
+std::vector<KeyRange> SessionTransaction::DivideRange(TreeId tree, const KeyRange& range) {
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
+  return version ? DivideKeyRange(reader_, version->root, range, version->lsn) : std::vector<KeyRange>();
 }
 
 bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {

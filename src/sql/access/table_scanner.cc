@@ -92,6 +92,20 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
   }
 }
 
+TableScanner::Division TableScanner::DivideRows() {
+  const bool bypasses_index = reads_table_ && !IsByPrimaryKey();
+  if (!bypasses_index && (prefix_count_ != 1 || plan_.path.IsPointLookup())) return {};
+  const engine::KeyRange range = bypasses_index ? engine::KeyRange() : MakeRange(prefixes_.front());
+  return {GetScannedTree(), context_->transaction.DivideRange(GetScannedTree(), range)};
+}
+
+void TableScanner::RestrictToRange(engine::TreeId tree, engine::KeyRange range) {
+  if (tree != GetScannedTree())
+    throw Error(sql_state::kInternalError, R"(a worker chose another index of table "{}")", plan_.table.name);
+  prefix_count_ = 0;
+  OpenCursor(tree, std::move(range), /*is_reverse=*/false);
+}
+
 bool TableScanner::IsSmall() const {
   return plan_.table.generate_rows == nullptr && GetAllocatedBytes() <= kMaxRetainedBytes;
 }

@@ -102,6 +102,16 @@ class TableScanner {
   // As Plan::RequestReads, for a scanner that is not open.
   void RequestReads(std::optional<uint64_t> row_limit = std::nullopt);
 
+  struct Division {
+    engine::TreeId tree = 0;
+    // Empty unless the scanner would read one large range of `tree`.
+    std::vector<engine::KeyRange> ranges;
+  };
+  // These two follow Open, before any row is read. The second takes a range that the first has returned for the same
+  // plan, parameters and snapshot.
+  Division DivideRows();
+  void RestrictToRange(engine::TreeId tree, engine::KeyRange range);
+
   // Moves to the next row that satisfies the filter at the snapshot.
   bool ReadRow() {
     while (ReadUnfilteredRow()) {
@@ -129,6 +139,9 @@ class TableScanner {
 
  private:
   [[nodiscard]] bool IsByPrimaryKey() const { return plan_.path.index == &plan_.table.primary_key; }
+  [[nodiscard]] engine::TreeId GetScannedTree() const {
+    return (reads_table_ ? plan_.table.primary_key : *plan_.path.index).tree;
+  }
   [[nodiscard]] bool LooksUpRows() const { return !reads_table_ && !plan_.is_index_only; }
   // Inline for the rows of an open range of the table, which are most rows that are read.
   bool ReadUnfilteredRow() {

@@ -25,6 +25,8 @@ QueryBinder::Level::~Level() {
   owner_.binder_.scope_ = scope_.parent;
   owner_.visible_ctes_.resize(visible_cte_count_);
   owner_.windows_ = outer_windows_;
+  std::erase_if(owner_.shared_subqueries_,
+                [this](const SharedSubquery& shared) { return shared.query == scope_.query; });
 }
 
 std::unique_ptr<Query> QueryBinder::Level::TakeQuery() {

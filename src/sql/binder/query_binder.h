@@ -61,6 +61,12 @@ class QueryBinder {
     ast::List outer_windows_;
   };
 
+  struct SharedSubquery {
+    const Query* query;
+    const PgQuery__SubLink* syntax;
+    Expression expression;
+  };
+
   struct VisibleCte {
     std::string_view name;
     // Into BoundStatement::ctes. Absent for one that follows in the same WITH RECURSIVE.
@@ -118,6 +124,8 @@ class QueryBinder {
   void AddRowLock(Source& source, PgQuery__LockWaitPolicy policy, Query& query);
 
   // In subquery_binder.cc.
+  // Returns an earlier subquery of this level's outputs or keys that has the same syntax, or else `expression`.
+  Expression ShareEqualSubquery(const PgQuery__SubLink& link, Expression expression);
   void BindQuantifiedTest(const PgQuery__SubLink& link, Subquery& subquery, Expression& expression);
   void ConvertMembershipTestsToJoins(Query& query);
 
@@ -138,6 +146,7 @@ class QueryBinder {
   Binder& binder_;
   BoundStatement statement_;
   std::list<Table> descriptions_;
+  std::vector<SharedSubquery> shared_subqueries_;
   // The innermost is last.
   std::vector<VisibleCte> visible_ctes_;
   // Those whose queries are being bound.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/binder/query_binder.h"
+#include "sql/parser/syntax_equality.h"
 #include "sql/types/array.h"
 
 namespace hexad::sql {
@@ -24,6 +25,7 @@ bool IsIndexedColumn(const Expression& expression, const Scope& scope) {
 
 Expression QueryBinder::BindSubquery(const PgQuery__SubLink& link) {
   Captures captures;
+  const size_t side_effect_count = side_effect_count_;
   ++subquery_depth_;
   Subquery subquery{.query = BindSelect(*link.subselect->select_stmt, &captures, /*converts_outputs=*/false)};
   --subquery_depth_;
@@ -51,6 +53,21 @@ Expression QueryBinder::BindSubquery(const PgQuery__SubLink& link) {
   subquery.operand_slots.insert(subquery.operand_slots.end(), captures.slots.begin(), captures.slots.end());
   expression.detail = static_cast<int32_t>(statement_.subqueries.size());
   statement_.subqueries.push_back(std::move(subquery));
+  // DISTINCT, GROUP BY and ORDER BY compare their expressions with the outputs.
+  const ClauseRules& rules = GetScope().rules;
+  const bool is_output_or_key = rules.allows_set_functions || rules.aggregates != nullptr;
+  return is_output_or_key && side_effect_count_ == side_effect_count ? ShareEqualSubquery(link, std::move(expression))
+                                                                     : std::move(expression);
+}
+
+Expression QueryBinder::ShareEqualSubquery(const PgQuery__SubLink& link, Expression expression) {
+  for (const SharedSubquery& other : shared_subqueries_) {
+    if (other.query != GetScope().query) continue;
+    binder_.GetContext().transaction.CheckForInterrupt();
+    if (AreMessagesEqual(binder_.GetStatement(), other.syntax->base, link.base))
+      return binder_.CopyExpression(other.expression);
+  }
+  shared_subqueries_.push_back({GetScope().query, &link, binder_.CopyExpression(expression)});
   return expression;
 }
 

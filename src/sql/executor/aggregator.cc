@@ -40,6 +40,19 @@ void Aggregator::AddRowToSort(std::span<const Value> row, uint32_t group) {
   sorter_->AddEntry(key_, payload_);
 }
 
+// The value of such an aggregate is a sum or an extreme, and so can stand for its rows.
+void Aggregator::MergeGroup(const Aggregator& other, uint32_t other_group, uint32_t group) {
+  const AggregateState& part = other.states_[other_group];
+  AggregateState& state = states_[group];
+  const int64_t row_count = state.row_count + part.row_count;
+  if (!IsNull(part.value)) {
+    values_[0] = &part.value;
+    UpdateState(state);
+  }
+  state.integer_sum += part.integer_sum;
+  state.row_count = row_count;
+}
+
 void Aggregator::FinishInput() {
   if (!sorter_) return;
   sorter_->SortEntries();

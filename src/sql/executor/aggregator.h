@@ -33,6 +33,10 @@ class Aggregator {
     aggregate_.order.empty() ? UpdateState(states_[group]) : AddRowToSort(row, group);
   }
 
+  // Adds the rows that `other` has for `other_group`. The aggregate does not depend on their order, and has no
+  // DISTINCT.
+  void MergeGroup(const Aggregator& other, uint32_t other_group, uint32_t group);
+
   // Precedes GetResult. Without ORDER BY in the call, more rows may follow.
   void FinishInput();
   [[nodiscard]] Value GetResult(uint32_t group) const {

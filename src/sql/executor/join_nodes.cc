@@ -49,6 +49,7 @@ class JoinOperator final : public Operator {
 
   [[nodiscard]] bool LooksUpKeys() const override { return outer_.GetSource().LooksUpKeys(); }
   void RequestReads() override { outer_.GetSource().RequestReads(); }
+  TableScanner* FindFirstScanner() override { return outer_.GetSource().FindFirstScanner(); }
 
  private:
   const JoinNode& node_;

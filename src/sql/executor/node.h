@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -18,6 +19,7 @@ namespace hexad::sql {
 
 class Execution;
 struct Program;
+class TableScanner;
 
 class SlotSet {
  public:
@@ -55,10 +57,14 @@ class Operator {
   // Makes the requests of engine::SpeculativeReader for an Open with the current slots. The operator must be opened
   // again afterwards.
   virtual void RequestReads() {}
+  // Null unless each row comes from one row of that scanner, independently of its other rows.
+  virtual TableScanner* FindFirstScanner() { return nullptr; }
 };
 
 class Node;
 using NodePointer = std::unique_ptr<Node>;
+// Plans a subtree again, with expressions of its own. Any thread may call it.
+using CopyPlanner = std::function<NodePointer(Program& program)>;
 
 class Node {
  public:

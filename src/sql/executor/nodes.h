@@ -65,8 +65,9 @@ NodePointer MakeSort(NodePointer child, SortSpecification specification);
 NodePointer MakeDistinct(NodePointer child, std::vector<Slot> key_slots, bool is_sorted);
 
 // In aggregate_node.cc. Each group has the other slots of its first row. Without `key_slots` there is always one.
+// `plan_copy` is null unless workers may aggregate parts of the rows.
 NodePointer MakeAggregate(NodePointer child, std::vector<Slot> key_slots, std::vector<Aggregate> aggregates,
-                          SlotRange result, bool is_input_repeatable);
+                          SlotRange result, bool is_input_repeatable, CopyPlanner plan_copy);
 // In window_node.cc. The calls have the same keys, and the rows are sorted by those.
 NodePointer MakeWindow(NodePointer child, std::vector<WindowCall> calls);
 

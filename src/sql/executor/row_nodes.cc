@@ -30,6 +30,8 @@ class FilterOperator final : public PassThroughOperator {
  public:
   FilterOperator(const FilterNode& node, Execution& execution) : PassThroughOperator(node, execution), node_(node) {}
 
+  TableScanner* FindFirstScanner() override { return GetChild().FindFirstScanner(); }
+
   bool ReadRow() override {
     while (GetChild().ReadRow()) {
       if (GetExecution().Satisfies(node_.condition)) return true;
@@ -67,6 +69,8 @@ struct ComputeNode : Node {
 class ComputeOperator final : public PassThroughOperator {
  public:
   ComputeOperator(const ComputeNode& node, Execution& execution) : PassThroughOperator(node, execution), node_(node) {}
+
+  TableScanner* FindFirstScanner() override { return GetChild().FindFirstScanner(); }
 
   bool ReadRow() override {
     if (!GetChild().ReadRow()) return false;

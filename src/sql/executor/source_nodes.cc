@@ -89,6 +89,7 @@ class ScanOperator final : public Operator {
     return true;
   }
 
+  TableScanner* FindFirstScanner() override { return &scanner_; }
   [[nodiscard]] bool LooksUpKeys() const override { return node_.UsesKeys(); }
   void RequestReads() override {
     scanner_.Close();

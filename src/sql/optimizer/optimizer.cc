@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/optimizer/conditions.h"
+#include "sql/optimizer/parallel_plans.h"
 #include "sql/types/float.h"
 
 namespace hexad::sql {
@@ -237,24 +238,47 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
 
 NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request, bool is_input_repeatable) {
   request.can_read_ahead = true;
+  const SlotRange result{static_cast<Slot>(program_.slot_types.size()), query.aggregates.size()};
+  for (const Aggregate& aggregate : query.aggregates) AllocateSlot(aggregate.call.type.id);
   NodePointer root = PlanExtremeRows(query);
-  if (root == nullptr) root = PlanJoins(query.sources, TakeConditions(query), request).root;
+  CopyPlanner plan_copy;
+  if (root == nullptr) {
+    if (!request.is_repeated) plan_copy = MakeAggregationPlanner(query, result);
+    root = PlanJoins(query.sources, TakeConditions(query), request).root;
+  }
+  VisitExpressionsAfterGrouping(query, [result](Expression& expression) {
+    ReplaceNodes(expression, [result](Expression& node) {
+      if (node.kind == kAggregate) node = MakeExpression(kComputedColumn, node.type, result[node.detail]);
+    });
+  });
+  root = PlanAggregation(std::move(root), query, result, is_input_repeatable, std::move(plan_copy));
+  return MakeFilter(std::move(root), std::move(query.having));
+}
+
+NodePointer Optimizer::PlanAggregation(NodePointer input, Query& query, SlotRange result, bool is_input_repeatable,
+                                       CopyPlanner plan_copy) {
   std::vector<SlotAssignment> keys;
   for (size_t index = 0; index < query.group_keys.size(); ++index) {
     Expression& key = query.group_keys[index];
     if (key.kind != kColumn || key.detail != query.group_key_slots[index])
       keys.push_back({query.group_key_slots[index], std::move(key)});
   }
-  const SlotRange result{static_cast<Slot>(program_.slot_types.size()), query.aggregates.size()};
-  for (const Aggregate& aggregate : query.aggregates) AllocateSlot(aggregate.call.type.id);
-  VisitExpressionsAfterGrouping(query, [result](Expression& expression) {
-    ReplaceNodes(expression, [result](Expression& node) {
-      if (node.kind == kAggregate) node = MakeExpression(kComputedColumn, node.type, result[node.detail]);
-    });
-  });
-  root = MakeAggregate(MakeCompute(std::move(root), std::move(keys)), query.group_key_slots,
-                       std::move(query.aggregates), result, is_input_repeatable);
-  return MakeFilter(std::move(root), std::move(query.having));
+  return MakeAggregate(MakeCompute(std::move(input), std::move(keys)), query.group_key_slots,
+                       std::move(query.aggregates), result, is_input_repeatable, std::move(plan_copy));
+}
+
+CopyPlanner Optimizer::MakeAggregationPlanner(const Query& query, SlotRange result) const {
+  if (statement_.writes_rows || statement_.locks_rows || std::ranges::any_of(query.aggregates, DependsOnRowOrder))
+    return nullptr;
+  const std::shared_ptr<const Query> original = CopyParallelClauses(query);
+  if (original == nullptr) return nullptr;
+  return [original, result, index_count = program_.context->max_usable_index_count](Program& program) {
+    program.context->max_usable_index_count = index_count;
+    BoundStatement statement{.query = CopyParallelClauses(*original)};
+    Query& copy = *statement.query;
+    NodePointer input = Optimizer(statement, program).PlanJoins(copy.sources, TakeConditions(copy), {}).root;
+    return PlanAggregation(std::move(input), copy, result, /*is_input_repeatable=*/false, nullptr);
+  };
 }
 
 // Each aggregate also sees the others' rows, which cannot change its result.

@@ -60,6 +60,11 @@ class Optimizer {
   NodePointer PlanSetOperation(Source& source, bool is_repeated);
   NodePointer PlanFullJoin(Source& source, const JoinRequest& request);
   NodePointer PlanGrouping(Query& query, JoinRequest request, bool is_input_repeatable);
+  // The node sets `result`, one slot for each aggregate.
+  static NodePointer PlanAggregation(NodePointer input, Query& query, SlotRange result, bool is_input_repeatable,
+                                     CopyPlanner plan_copy);
+  // Returns null unless workers can aggregate the query's rows.
+  [[nodiscard]] CopyPlanner MakeAggregationPlanner(const Query& query, SlotRange result) const;
   // Returns null unless indexes give the rows that hold each min and max.
   NodePointer PlanExtremeRows(const Query& query);
   JoinPlan PlanWindows(JoinPlan input, Query& query);

@@ -19,6 +19,7 @@ class PortalSet;
 class QueryState;
 class SessionCatalog;
 class SessionRegistry;
+class WorkerPool;
 
 // What a statement uses of its session. Lives as long as the session.
 struct ExecutionContext {
@@ -27,6 +28,7 @@ struct ExecutionContext {
   const DatabaseOptions& database_options;
   engine::MemoryQuota& work_memory_quota;
   SessionRegistry& sessions;
+  WorkerPool& workers;
 
   engine::SessionId session_id;
   const SessionOptions& session_options;

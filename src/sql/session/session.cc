@@ -17,6 +17,7 @@
 #include "sql/session/session_statement.h"
 #include "sql/session/startup_parameters.h"
 #include "sql/session/statement_preparer.h"
+#include "sql/session/worker_pool.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/feature_check.h"
 #include "sql/statements/planner.h"
@@ -41,6 +42,7 @@ struct SharedState {
   CatalogCache catalog_cache;
   PlanPools plan_pools;
   SessionRegistry sessions{environment.DrawRandom()};
+  WorkerPool workers{environment, options.worker_thread_count};
 };
 
 class SqlSession final : public Session {
@@ -56,6 +58,7 @@ class SqlSession final : public Session {
                  .database_options = shared.options,
                  .work_memory_quota = shared.work_memory_quota,
                  .sessions = shared.sessions,
+                 .workers = shared.workers,
                  .session_id = id_,
                  .session_options = options_,
                  .client = client,

@@ -131,15 +131,25 @@ int32_t ChooseQuotientScale(const WideNumeric& dividend, const WideNumeric& divi
                   kMaxNumericDigits);
 }
 
+// Gives both the larger of their scales. Returns false if that needs more than 128 bits.
+bool TryAlignScales(Numeric& left, Numeric& right) {
+  if (left.scale == right.scale) return true;
+  Numeric& coarser = left.scale < right.scale ? left : right;
+  const int32_t digit_count = std::abs(left.scale - right.scale);
+  coarser.scale += digit_count;
+  return digit_count <= kMaxNarrowDigits &&
+         !__builtin_mul_overflow(coarser.coefficient, kPowersOfTen[digit_count], &coarser.coefficient);
+}
+
 // The common cases, which need no more than 128 bits.
-std::optional<Numeric> TryComputeNarrow(ArithmeticOperator arithmetic_operator, Numeric left, const Numeric& right) {
+std::optional<Numeric> TryComputeNarrow(ArithmeticOperator arithmetic_operator, Numeric left, Numeric right) {
   bool is_exact = false;
   if (arithmetic_operator == ArithmeticOperator::kMultiply) {
     left.scale += right.scale;
     is_exact = !__builtin_mul_overflow(left.coefficient, right.coefficient, &left.coefficient);
-  } else if (left.scale == right.scale && arithmetic_operator == ArithmeticOperator::kAdd) {
+  } else if (arithmetic_operator == ArithmeticOperator::kAdd && TryAlignScales(left, right)) {
     is_exact = !__builtin_add_overflow(left.coefficient, right.coefficient, &left.coefficient);
-  } else if (left.scale == right.scale && arithmetic_operator == ArithmeticOperator::kSubtract) {
+  } else if (arithmetic_operator == ArithmeticOperator::kSubtract && TryAlignScales(left, right)) {
     is_exact = !__builtin_sub_overflow(left.coefficient, right.coefficient, &left.coefficient);
   }
   return is_exact && IsNarrow(left.coefficient) && left.scale <= kMaxNumericDigits ? std::optional(left) : std::nullopt;
@@ -256,8 +266,10 @@ void AppendBinaryNumeric(const Value& value, std::string& output) {
 std::strong_ordering CompareNumerics(const Value& left, const Value& right) {
   const auto* narrow_left = std::get_if<Numeric>(&left);
   const auto* narrow_right = std::get_if<Numeric>(&right);
-  if (narrow_left != nullptr && narrow_right != nullptr && narrow_left->scale == narrow_right->scale) {
-    return narrow_left->coefficient <=> narrow_right->coefficient;
+  if (narrow_left != nullptr && narrow_right != nullptr) {
+    Numeric aligned_left = *narrow_left;
+    Numeric aligned_right = *narrow_right;
+    if (TryAlignScales(aligned_left, aligned_right)) return aligned_left.coefficient <=> aligned_right.coefficient;
   }
   const int32_t scale = std::max(GetScale(left), GetScale(right));
   return GetCoefficientAtScale(left, scale).compare(GetCoefficientAtScale(right, scale)) <=> 0;
