@@ -64,7 +64,7 @@ void TreeBuilder::SpillEntries() {
 
 void TreeBuilder::WriteSortedEntries(TreeLocation location) {
   sorter_.StartMerge();
-  TreeLoader loader(engine_, context_, location);
+  TreeLoader loader(engine_, context_, location, /*yields_to_commits=*/true);
   std::optional<std::string_view> previous_key;
   for (std::string_view key, value; sorter_.ReadNext(key, value); previous_key = key) {
     transaction_.CheckForInterrupt();
@@ -85,7 +85,7 @@ void TreeBuilder::MergeRuns(size_t run_count, TreeLocation location) {
   }
   std::ranges::make_heap(heap, is_later);
 
-  TreeLoader loader(engine_, context_, location);
+  TreeLoader loader(engine_, context_, location, /*yields_to_commits=*/true);
   // Holds the entries of the loader's batch.
   std::pmr::monotonic_buffer_resource batch_memory;
   std::optional<std::string> previous_key;

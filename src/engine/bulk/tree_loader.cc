@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMinBatchesPerCache = 64;
 // Enough to keep storage busy. Every later commit in the log waits for these.
 constexpr size_t kMaxUndurableBatchCount = 24;
+// While others commit. See journal/decisions/index_builds.md.
+constexpr size_t kMaxSharedUndurableBatchCount = 4;
+// For this long after another commit, more are expected.
+constexpr Duration kSharedLogDuration = 100ms;
 // The wait only paces the load. If storage has stalled, the commit's admission reports that.
 constexpr Duration kMaxPacingDuration = 100ms;
 
@@ -47,9 +51,12 @@ void TreeLoader::Flush() {
 }
 
 void TreeLoader::WaitForOlderBatches() {
-  if (commit_lsns_.size() < kMaxUndurableBatchCount) return;
-  engine_.volume.WaitUntilDurable(commit_lsns_.front(), GetTime() + kMaxPacingDuration).IgnoreError();
-  commit_lsns_.pop_front();
+  const TimePoint now = GetTime();
+  if (yields_to_commits_ && !commit_lsns_.empty() && engine_.snapshots.GetLastCommitLsn() > commit_lsns_.back())
+    shared_log_end_time_ = now + kSharedLogDuration;
+  const size_t max_count = now < shared_log_end_time_ ? kMaxSharedUndurableBatchCount : kMaxUndurableBatchCount;
+  for (; commit_lsns_.size() >= max_count; commit_lsns_.pop_front())
+    engine_.volume.WaitUntilDurable(commit_lsns_.front(), now + kMaxPacingDuration).IgnoreError();
 }
 
 }  // namespace hexad::engine

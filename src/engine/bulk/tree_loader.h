@@ -13,8 +13,9 @@ namespace hexad::engine {
 // For one fiber. Methods may suspend, and throw as Transaction::Commit does.
 class TreeLoader {
  public:
-  TreeLoader(Components& engine, const CallContext& context, TreeLocation location)
-      : engine_(engine), context_(context), location_(location) {}
+  // With `yields_to_commits`, it keeps less redo in flight while others commit, because their commits wait behind that.
+  TreeLoader(Components& engine, const CallContext& context, TreeLocation location, bool yields_to_commits = false)
+      : engine_(engine), context_(context), location_(location), yields_to_commits_(yields_to_commits) {}
 
   // About how many bytes one commit adds.
   static size_t GetBatchBytes(const EngineOptions& options);
@@ -33,6 +34,8 @@ class TreeLoader {
   Components& engine_;
   const CallContext& context_;
   const TreeLocation location_;
+  const bool yields_to_commits_;
+  TimePoint shared_log_end_time_;
   const size_t max_batch_bytes_ = GetBatchBytes(engine_.options);
   std::vector<TreeWrite> batch_;
   size_t batch_bytes_ = 0;
