@@ -83,8 +83,9 @@ def compute_answers(entry_count: int) -> Answers:
     cent = Decimal("0.01")
     return {
         "trial balance": [(account, credits[account] * cent, balances[account] * cent) for account in sorted(balances)],
-        "daily join": sorted((f"branch {branch}", FIRST_DAY + datetime.timedelta(day), count, daily_sums[branch, day] * cent)
-                             for (branch, day), count in daily_counts.items()),
+        "daily join": sorted(
+            (f"branch {branch}", FIRST_DAY + datetime.timedelta(day), count, daily_sums[branch, day] * cent)
+            for (branch, day), count in daily_counts.items()),
         "running balance": [(account, minimums[account] * cent) for account in sorted(minimums)],
     }
 

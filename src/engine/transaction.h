@@ -137,6 +137,12 @@ class Transaction {
   // Follows BeginStatement at the same isolation level. The statement reads at `view`, with all later writes hidden.
   virtual void RestoreReadView(const ReadView& view) = 0;
 
+  // The position of a kRepeatableRead transaction's snapshot. It is durable once the output barrier is satisfied.
+  virtual Lsn ExportSnapshot() = 0;
+  // Precedes the first statement of a kRepeatableRead transaction that will not write. Returns false unless another
+  // transaction of this engine has a snapshot at `lsn`.
+  virtual bool ImportSnapshot(Lsn lsn) = 0;
+
   // A position that covers every commit that any session has had acknowledged, and all of this session's. Throws 55000
   // on a replica, and 25001 if the transaction has uncommitted writes, which no position covers yet.
   virtual Lsn ObserveLastCommit() = 0;

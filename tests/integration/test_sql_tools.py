@@ -25,10 +25,34 @@ def test_ledger_statements_pass(cluster):
     assert not failures
 
 
-def test_psql_and_pg_dump_pass_except_parallel_dump(cluster, postgres):
+def test_psql_and_pg_dump_pass(cluster, postgres):
     failures = list_failed_checks(sys.executable, DIRECTORY / "pg_dump_psql.py", cluster.dsn,
                                   "--reference-dsn", create_reference_database(postgres.dsn))
-    assert len(failures) == 1 and "pg_export_snapshot is not supported" in failures[0], failures
+    assert not failures
+
+
+@pytest.mark.parametrize("server", ["server-a1", "server-b1"])
+def test_imported_snapshot_is_that_of_exporter(cluster, server):
+    begin, table = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", server.replace("-", "_")
+    dsn = cluster.get_server_dsn(server)
+    with SqlClient(cluster.dsn) as writer, SqlClient(dsn) as exporter, SqlClient(dsn) as importer:
+        def commit_change(text):
+            writer.execute_checked(text)
+            position = writer.execute_checked("SELECT hexad_last_commit_lsn()")[0][0]
+            importer.execute_checked(f"SELECT hexad_wait_for_lsn({position})")
+
+        commit_change(f"CREATE TABLE {table} (n int); INSERT INTO {table} VALUES (1)")
+        identifier = exporter.execute_checked(f"{begin}; SELECT pg_export_snapshot()")[0][0]
+        commit_change(f"UPDATE {table} SET n = 2")
+        command = f"SET TRANSACTION SNAPSHOT '{identifier}'"
+        for text, sql_state in ((f"{begin}; SELECT 1; {command}", "25001"), (f"BEGIN; {command}", "0A000"),
+                                (f"{begin}; SET TRANSACTION SNAPSHOT '1'", "22023")):
+            assert importer.execute_query(text).sql_state == sql_state
+            importer.execute_checked("ROLLBACK")
+        importer.execute_checked(f"{begin}; {command}")
+        exporter.execute_checked("COMMIT")
+        assert importer.execute_checked(f"SELECT n FROM {table}") == [("1",)]
+        assert importer.execute_query("SET TRANSACTION READ WRITE").sql_state is not None
 
 
 @pytest.mark.parametrize("name", ["sqlalchemy_alembic.py", "django_orm.py"])

@@ -30,6 +30,8 @@ class SessionTransaction final : public Transaction {
   std::unique_ptr<ReadView> SaveReadView() override;
   std::unique_ptr<ReadView> ShareReadView() override;
   void RestoreReadView(const ReadView& view) override;
+  Lsn ExportSnapshot() override;
+  bool ImportSnapshot(Lsn lsn) override;
   Lsn ObserveLastCommit() override;
   void AdvanceSnapshot(Lsn lsn) override;
   void CheckWriteAvailability() override;

@@ -182,6 +182,21 @@ const Snapshot& SessionTransaction::GetStatementSnapshot() {
   return snapshot;
 }
 
+Lsn SessionTransaction::ExportSnapshot() {
+  const Lsn lsn = GetStatementSnapshot().GetLsn();
+  RecordObservation(lsn);
+  // AdvanceSnapshot must not move it.
+  has_read_snapshot_ = true;
+  return lsn;
+}
+
+bool SessionTransaction::ImportSnapshot(Lsn lsn) {
+  if (lsn > engine_.snapshots.GetVisibleLsn() || !transaction_snapshot_.TryAcquireHeld(lsn)) return false;
+  RecordObservation(lsn);
+  has_read_snapshot_ = true;
+  return true;
+}
+
 Lsn SessionTransaction::ObserveLastCommit() {
   if (!is_writer_) {
     // On a deposed writer, the output barrier then replaces this error with 08007, as for any read.

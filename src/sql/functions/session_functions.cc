@@ -74,6 +74,12 @@ Value GetLastCommitLsn(const Arguments& arguments) {
   return static_cast<int64_t>(arguments.context.transaction.ObserveLastCommit().GetValue());
 }
 
+Value ExportSnapshot(const Arguments& arguments) {
+  RejectFeatureIf(arguments.context.isolation != engine::Isolation::kRepeatableRead,
+                  "pg_export_snapshot under READ COMMITTED");
+  return std::to_string(arguments.context.transaction.ExportSnapshot().GetValue());
+}
+
 Value WaitForLsn(const Arguments& arguments) {
   ExecutionContext& context = arguments.context;
   const Lsn lsn = Lsn::FromValue(arguments.GetInteger(0));
@@ -127,6 +133,7 @@ void AddSessionFunctions(FunctionList& list) {
   list.push_back({"pg_terminate_backend", {kInt4}, kBoolean, SignalSession<kTerminate>, kVolatile});
   list.push_back({"pg_terminate_backend", {kInt4, kInt8}, kBoolean});
   list.push_back({"pg_sleep", {kNumeric}, kText, SleepForSeconds, kVolatile});
+  list.push_back({"pg_export_snapshot", {}, kText, ExportSnapshot, kVolatile});
   list.push_back({"hexad_last_commit_lsn", {}, kInt8, GetLastCommitLsn, kVolatile});
   list.push_back({"hexad_wait_for_lsn", {kInt8}, kBoolean, WaitForLsn, kVolatile});
 

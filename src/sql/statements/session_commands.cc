@@ -4,6 +4,7 @@
 #include "sql/privileges/authorizer.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/row_buffer.h"
+#include "sql/types/integer.h"
 
 namespace hexad::sql {
 namespace {
@@ -40,6 +41,21 @@ void SetRole(const SessionState& session, const std::string& role, bool is_local
   context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline, {});
   context.authorizer.CheckRoleChange(role);
   context.settings.SetRole(role, is_local);
+}
+
+// `identifier` is a result of pg_export_snapshot.
+void ImportSnapshot(const SessionState& session, std::string_view identifier) {
+  if (session.block.HasEngineTransaction())
+    throw Error(sql_state::kActiveSqlTransaction, "SET TRANSACTION SNAPSHOT must be called before any query");
+  const TransactionModes modes = session.context.settings.GetTransactionModes();
+  RejectFeatureIf(modes.isolation != engine::Isolation::kRepeatableRead || !modes.is_read_only,
+                  "SET TRANSACTION SNAPSHOT without REPEATABLE READ and READ ONLY");
+  session.block.BeginEngineTransaction();
+  const std::optional<int64_t> position = ParseInteger(identifier);
+  if (!position || !session.context.transaction.ImportSnapshot(Lsn::FromValue(*position))) {
+    throw Error(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",
+                TruncateText(identifier, 64));
+  }
 }
 
 // An absent `text` resets the setting.
@@ -206,7 +222,11 @@ std::unique_ptr<Plan> PlanSet(const SessionState& session, const ParsedStatement
     case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
       return MakeCommand("RESET", [=] { session.context.settings.ResetAll(); });
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
-      RejectFeatureIf(name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT");
+      if (name == "TRANSACTION SNAPSHOT") {
+        return MakeCommand("SET", [session, identifier = statement.GetLiteral(*arguments[0]->a_const).text] {
+          ImportSnapshot(session, identifier);
+        });
+      }
       return MakeCommand("SET", [=] {
         if (name == "TRANSACTION") WarnIfOutsideBlock(session, "SET TRANSACTION");
         SetTransactionModes(session, arguments, name == "TRANSACTION" ? "" : "default_", is_local);

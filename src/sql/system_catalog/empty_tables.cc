@@ -45,6 +45,9 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
     {3256, "pg_policy",
      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck "
      "text"},
+    {12018, "pg_policies",
+     "schemaname name, tablename name, policyname name, permissive text, roles _name, cmd text, qual text, with_check "
+     "text"},
     {6104, "pg_publication",
      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, "
      "pubtruncate bool, pubviaroot bool"},

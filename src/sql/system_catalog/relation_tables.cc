@@ -367,6 +367,19 @@ void ListRules(RowList& rows) {
   }
 }
 
+// There are no statistics, so the counters are NULL.
+void ListIndexStatistics(RowList& rows) {
+  for (const auto& [key, table] : rows.catalog->tables) {
+    for (const Index* index : table.ListIndexes()) {
+      rows.AddRow({{"relid", table.oid},
+                   {"indexrelid", index->oid},
+                   {"schemaname", table.schema},
+                   {"relname", table.name},
+                   {"indexrelname", index->name}});
+    }
+  }
+}
+
 void ListIndexDefinitions(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     for (const Index* index : table.ListIndexes()) {
@@ -431,6 +444,10 @@ constexpr auto kTables = std::to_array<SystemTableDefinition>({
      "text, "
      "ev_action text",
      ListRules},
+    {12196, "pg_stat_user_indexes",
+     "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name, idx_scan int8, idx_tup_read int8, "
+     "idx_tup_fetch int8",
+     ListIndexStatistics},
     {12043, "pg_indexes", "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
      ListIndexDefinitions},
 });
