@@ -62,6 +62,8 @@ def test_listed_statements_match_postgres(pair, name):
     "SELECT 1 FROM generate_series(1, 200000) a WHERE a < ANY (SELECT -b FROM generate_series(1, 200000) b)",
     "SELECT max(s) FROM (SELECT sum(n) OVER (ROWS 200000 PRECEDING) AS s FROM generate_series(1, 900000) n) w",
     "SELECT count(*) FROM generate_series(1, 200000) a JOIN generate_series(1, 200000) b ON a % 2 = b % 2",
+    # Each row parses an array of 100,000 numbers. When that took quadratic time, the timeout came an hour late.
+    "SELECT count(j) FROM (SELECT json_agg(n) OVER () AS j FROM generate_series(1, 100000) n) w",
 ])
 def test_statement_timeout_ends_query_that_reads_no_table(cluster, query):
     with SqlClient(cluster.dsn) as client:

@@ -132,7 +132,7 @@ std::string TranslateRegex(std::string_view pattern, RegexOptions options) {
     } else if (rest.starts_with("(?")) {
       RejectFeatureIf(!rest.starts_with("(?:"), "lookaround or an embedded option in a regular expression");
       size = 3;
-    } else if (options.needs_extent && rest.find_first_of("*+?}") == 0 && rest.substr(1).starts_with('?')) {
+    } else if (options.needs_extent && StartsWithAny(rest, "*+?}") && rest.substr(1).starts_with('?')) {
       RejectFeature("a non-greedy quantifier in a function that returns or replaces the match");
     }
     result += rest.substr(0, size);

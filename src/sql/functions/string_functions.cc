@@ -259,7 +259,7 @@ void ParseFormat(std::string_view format, Visitor visit) {
                         format.starts_with('*') || (!format.empty() && IsDigit(format.front())),
                     "a width in format()");
     const int64_t position = digits.empty() ? 0 : ConvertDigits(digits);
-    if (format.find_first_of(digits.empty() ? "sIL%" : "sIL") != 0 || (position == 0 && !digits.empty())) {
+    if (!StartsWithAny(format, digits.empty() ? "sIL%" : "sIL") || (position == 0 && !digits.empty())) {
       throw Error(sql_state::kInvalidParameterValue, "invalid format() specifier; write %% for a single %");
     }
     visit(text, TakeCharacter(format).front(), position);

@@ -1,10 +1,11 @@
 // The statements that act on the session: transaction control, SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE and
 // UNLISTEN.
+#include <charconv>
+
 #include "absl/cleanup/cleanup.h"
 #include "sql/privileges/authorizer.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/row_buffer.h"
-#include "sql/types/integer.h"
 
 namespace hexad::sql {
 namespace {
@@ -51,8 +52,10 @@ void ImportSnapshot(const SessionState& session, std::string_view identifier) {
   RejectFeatureIf(modes.isolation != engine::Isolation::kRepeatableRead || !modes.is_read_only,
                   "SET TRANSACTION SNAPSHOT without REPEATABLE READ and READ ONLY");
   session.block.BeginEngineTransaction();
-  const std::optional<int64_t> position = ParseInteger(identifier);
-  if (!position || !session.context.transaction.ImportSnapshot(Lsn::FromValue(*position))) {
+  uint64_t position = 0;
+  const auto [end, error] = std::from_chars(identifier.begin(), identifier.end(), position);
+  if (error != std::errc() || end != identifier.end() ||
+      !session.context.transaction.ImportSnapshot(Lsn::FromValue(position))) {
     throw Error(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",
                 TruncateText(identifier, 64));
   }

@@ -53,6 +53,10 @@ inline bool ConsumeCharacter(std::string_view& text, char character) {
   return true;
 }
 
+inline bool StartsWithAny(std::string_view text, std::string_view characters) {
+  return !text.empty() && characters.find(text.front()) != std::string_view::npos;
+}
+
 // Removes and returns the longest prefix whose characters satisfy `predicate`.
 template <typename Predicate>
 std::string_view ConsumeWhile(std::string_view& text, Predicate predicate) {

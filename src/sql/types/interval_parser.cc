@@ -143,7 +143,7 @@ class IntervalParser {
       std::string token;
       if (IsLetter(first)) {
         token = ConvertToLowerCase(ConsumeWhile(rest, IsLetter));
-        if (rest.find_first_of("-/.") == 0) ThrowInvalidFormat();
+        if (StartsWithAny(rest, "-/.")) ThrowInvalidFormat();
       } else if (IsDigit(first) || first == '.' || first == '+' || first == '-') {
         if (first == '+' || first == '-') {
           rest = TrimSpaces(rest.substr(1));
@@ -186,7 +186,7 @@ class IntervalParser {
 
   // H:M, H:M:S[.F] or M:S.F, with an optional sign.
   void AddTime(std::string_view token) {
-    const bool has_sign = token.find_first_of("+-") == 0;
+    const bool has_sign = StartsWithAny(token, "+-");
     const int sign = ConsumeCharacter(token, '-') ? -1 : 1;
     std::vector<int64_t> parts = {ConsumeInteger(token)};
     while (parts.size() < 3 && ConsumeCharacter(token, ':')) parts.push_back(ConsumeInteger(token));

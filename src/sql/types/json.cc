@@ -65,7 +65,7 @@ void ConsumeUnicodeEscape(std::string_view& text, std::string& output) {
 
 // Removes one value, which is not validated, from the front of `text`.
 std::string_view ConsumeValue(std::string_view& text) {
-  if (text.find_first_of("\"[{") != 0) {
+  if (!StartsWithAny(text, "\"[{")) {
     return ConsumeWhile(text,
                         [](char byte) { return byte != ',' && byte != ']' && byte != '}' && !IsJsonSpace(byte); });
   }
@@ -131,7 +131,7 @@ class JsonParser {
       ConsumeWhile(rest_, [](char byte) { return byte != '"' && byte != '\\' && static_cast<uint8_t>(byte) >= ' '; });
       if (ConsumeCharacter(rest_, '"')) return normalizes_ ? DecodeJsonString({start, rest_.begin()}) : "";
       if (!ConsumeCharacter(rest_, '\\')) ThrowInvalid();
-      if (rest_.find_first_of(kEscapeLetters) == 0) {
+      if (StartsWithAny(rest_, kEscapeLetters)) {
         rest_.remove_prefix(1);
       } else if (!ConsumeCharacter(rest_, 'u') || ConsumeCodeUnit(rest_) < 0) {
         ThrowInvalid();
@@ -198,7 +198,7 @@ class JsonParser {
 
   void ParseValue(size_t depth, std::string& output) {
     if (Accept('"')) return AppendJsonString(ParseString(), output);
-    if (rest_.find_first_of("[{") == 0) CheckDepth(depth + 1);
+    if (StartsWithAny(rest_, "[{")) CheckDepth(depth + 1);
     if (Accept('[')) return ParseArray(depth + 1, output);
     if (Accept('{')) return ParseObject(depth + 1, output);
     for (const std::string_view word : {"true", "false", "null"}) {
@@ -273,7 +273,7 @@ std::string DecodeJsonString(std::string_view json) {
   for (std::string_view rest = json.substr(1, json.size() - 2); !rest.empty();) {
     text += ConsumeWhile(rest, [](char byte) { return byte != '\\'; });
     if (!ConsumeCharacter(rest, '\\')) break;
-    if (rest.find_first_of(kEscapeLetters) == 0) {
+    if (StartsWithAny(rest, kEscapeLetters)) {
       text += kEscapedCharacters[kEscapeLetters.find(rest.front())];
       rest.remove_prefix(1);
     } else {
