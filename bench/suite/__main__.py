@@ -19,7 +19,7 @@ from harness import BINARY, REPOSITORY
 
 from . import (application_scenarios, fault_scenarios, hot_row_scenarios, peer_scenarios, proxy_scenarios,
                scale_scenarios, sql_scenarios, table_scenarios, throughput_scenarios)
-from .backup_scenarios import measure_backup, measure_restore
+from .backup_scenarios import measure_backup, measure_cold_backup, measure_restore
 from .context import BenchmarkError, Context
 from .outage_scenarios import measure_outages
 from .report_scenarios import measure_reports
@@ -42,6 +42,7 @@ SCENARIOS: dict[str, Callable[[Context], Iterator[Result]]] = {
     "segment": measure_segment_repair,
     "full-segment": measure_full_segment_repair,
     "backup": measure_backup,
+    "cold-backup": measure_cold_backup,
     "restore": measure_restore,
     "verify": measure_verification,
     "hot": throughput_scenarios.measure_hot_account,

@@ -16,6 +16,7 @@ from typing import Any
 
 from harness import Cluster, wait_until
 
+from .blob_load import ROW_BYTES, load_blobs, update_blobs
 from .context import BenchmarkError, Context, check_answer, run_program
 from .loads import run_generator
 from .monitor import COPY_COUNT, measure_directory_bytes
@@ -27,6 +28,12 @@ SENT_BYTES_PATTERN = re.compile(r"^hexad_(?:redo|replica)_sent_bytes_total (\S+)
 # Each has a body of random text, so that the pages do not compress.
 LARGE_DOCUMENT_COUNT = 1_000_000
 DOCUMENT_BYTES = 1500
+COLD_ROW_COUNT = (512 << 20) // ROW_BYTES
+# With the shortest retention, these change under a tenth and all of the pages between two snapshots.
+COLD_ROW_RATES = (130, 40_000)
+COLD_RETENTION_S = 10
+# The longest time between two snapshots, and the time that one takes.
+COLD_DURATION_S = 4 * COLD_RETENTION_S + 2
 DISK_PROBE_BLOCK_BYTES = 4 << 20
 TARGET_VOLUME_BYTES = 40e12
 TARGET_NODE_COUNT = 600
@@ -100,18 +107,62 @@ def measure_backup(context: Context) -> Iterator[Result]:
     yield result
 
 
-def measure_disk_rate(directory: Path, byte_count: float) -> float:
-    """Returns the bytes/s of direct, sequential writes to six files at once."""
+def read_log_bytes(cluster: Cluster) -> float:
+    metrics = cluster.fetch_metrics(cluster.wait_for_writer())
+    return float(re.findall(r"^hexad_redo_sent_bytes_total (\S+)$", metrics, re.MULTILINE)[0]) / COPY_COUNT
+
+
+def measure_upload_bytes(store: Path, duration_s: float) -> int:
+    """Returns the size of the objects that appear meanwhile, including those that retention deletes again."""
+    sizes: dict[Path, int] = {}
+    initial_paths = set(store.rglob("*"))
+    end_time = time.monotonic() + duration_s
+    while time.monotonic() < end_time:
+        time.sleep(AGE_SAMPLE_PERIOD_S)
+        for path in set(store.rglob("*")) - initial_paths:
+            with contextlib.suppress(FileNotFoundError):
+                if path.is_file() and path.suffix != ".tmp":
+                    sizes[path] = path.stat().st_size
+    return sum(sizes.values())
+
+
+def measure_cold_backup(context: Context) -> Iterator[Result]:
+    """Uploads for uniform updates of incompressible pages, at the shortest retention (target: 5x the log)."""
+    row_count = context.scale_count(COLD_ROW_COUNT)
+    with create_store(context) as store, context.start_cluster(replicas=0) as cluster:
+        load_blobs(cluster.dsn, row_count)
+        cluster.bring_up("--backup", f"file://{store}", "--set", f"backup.retention={COLD_RETENTION_S}s")
+        wait_for_backup(cluster)
+        for row_rate in map(context.scale_count, COLD_ROW_RATES):
+            with update_blobs(cluster.dsn, row_count, row_rate):
+                initial_log_bytes = read_log_bytes(cluster)
+                upload_bytes = measure_upload_bytes(store, COLD_DURATION_S)
+                log_bytes = read_log_bytes(cluster) - initial_log_bytes
+            figures = {"upload_bytes": upload_bytes, "log_bytes": log_bytes}
+            note = f"uploads {format_bytes(upload_bytes)}, {upload_bytes / log_bytes:.1f}x log"
+            yield Result(f"cold backup, {row_rate} rows/s", figures, note)
+        cluster.run_command("backup", "verify")
+
+
+def measure_disk_rates(directory: Path, byte_count: float) -> tuple[float, float]:
+    """Returns the bytes/s of direct, sequential writes to six files at once, and of such copies of one file."""
     block_count = max(1, round(byte_count / COPY_COUNT / DISK_PROBE_BLOCK_BYTES))
-    paths = [directory / f"probe-{index}" for index in range(COPY_COUNT)]
-    flags = ["if=/dev/zero", f"bs={DISK_PROBE_BLOCK_BYTES}", f"count={block_count}", "oflag=direct", "conv=fsync"]
-    start_time = time.monotonic()
-    with ThreadPoolExecutor(COPY_COUNT) as executor:
-        list(executor.map(lambda path: run_program("dd", f"of={path}", *flags), paths))
-    elapsed_s = time.monotonic() - start_time
-    for path in paths:
-        path.unlink()
-    return COPY_COUNT * block_count * DISK_PROBE_BLOCK_BYTES / elapsed_s
+    source, paths = directory / "probe", [directory / f"probe-{index}" for index in range(COPY_COUNT)]
+    flags = [f"bs={DISK_PROBE_BLOCK_BYTES}", f"count={block_count}", "oflag=direct", "conv=fsync"]
+
+    def measure_rate(*input_flags: str) -> float:
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(COPY_COUNT) as executor:
+            list(executor.map(lambda path: run_program("dd", f"of={path}", *input_flags, *flags), paths))
+        elapsed_s = time.monotonic() - start_time
+        paths[0].rename(source)
+        for path in paths[1:]:
+            path.unlink()
+        return COPY_COUNT * block_count * DISK_PROBE_BLOCK_BYTES / elapsed_s
+
+    rates = measure_rate("if=/dev/zero"), measure_rate(f"if={source}", "iflag=direct")
+    source.unlink()
+    return rates
 
 
 def load_documents(cluster: Cluster, document_count: int) -> None:
@@ -159,9 +210,11 @@ def measure_restore(context: Context) -> Iterator[Result]:
     if elapsed_s <= 0:
         raise BenchmarkError("the larger restore took no longer than the smaller one; raise --scale")
     rate = byte_count / elapsed_s
-    disk_share = COPY_COUNT * rate / measure_disk_rate(context.data_directory, COPY_COUNT * byte_count)
+    disk_rates = measure_disk_rates(context.data_directory, COPY_COUNT * byte_count)
+    write_share, copy_share = (COPY_COUNT * rate / disk_rate for disk_rate in disk_rates)
     hour_count = TARGET_VOLUME_BYTES / (rate / large.figures["node_count"] * TARGET_NODE_COUNT) / 3600
-    figures = {"bytes_per_s": rate, "disk_share": disk_share, "hours_for_40_tb": hour_count}
-    note = (f"{rate / 1e6:.0f} MB/s, {disk_share:.0%} of the disk's limit for six copies; "
+    figures = {"bytes_per_s": rate, "write_share": write_share, "copy_share": copy_share,
+               "hours_for_40_tb": hour_count}
+    note = (f"{rate / 1e6:.0f} MB/s, {write_share:.0%} of six writes, {copy_share:.0%} of six file copies; "
             f"40 TB on {TARGET_NODE_COUNT} such nodes: {hour_count:.1f} h")
     yield Result("restore rate", figures, note)

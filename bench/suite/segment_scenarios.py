@@ -73,9 +73,10 @@ def repair_segment(cluster: Cluster, case: str, row_count: int, row_rate: float,
 def measure_repairs(context: Context, data_bytes: float, cases: list[str]) -> Iterator[Result]:
     row_count = context.scale_count(int(data_bytes) // ROW_BYTES)
     row_rates = {"outage": OUTAGE_ROW_RATE, "loaded": NODE_SHARE * context.target_rate}
-    # Five nodes in a site: two full copies, two log-only voters and a spare.
+    # Five nodes in a site: two full copies, two log-only voters and a spare. With the default segment size, the volume
+    # would grow before the segment is full, and divide the rows between two.
     with context.start_cluster(SETTINGS, nodes_per_site=5, segments=1, replicas=0, proxies=0,
-                               cache_size="512MiB") as cluster:
+                               segment_size="32GiB", cache_size="512MiB") as cluster:
         load_blobs(cluster.dsn, row_count)
         cluster.wait_until_materialized()
         copy_rate = measure_copy_rate(cluster.directory / "storage-a1", min(GIB, row_count * ROW_BYTES))
@@ -96,4 +97,4 @@ def measure_segment_repair(context: Context) -> Iterator[Result]:
 
 def measure_full_segment_repair(context: Context) -> Iterator[Result]:
     """The repair of a full segment of 10 GiB (target: 5 s), also after updates. Needs 100 GiB; only if named."""
-    return measure_repairs(context, 9.9 * GIB, ["idle", "outage", "updated"])
+    return measure_repairs(context, 10 * GIB, ["idle", "outage", "updated"])
