@@ -74,6 +74,7 @@ absl::StatusOr<Wal::WalFile> Wal::CreateFile(Environment& environment, const Sto
     return status;
   }
   ExitOnDiskError(environment, status, name);
+  file.block_checksums.RecordZeroedFile(file.size);
   return file;
 }
 
@@ -151,8 +152,9 @@ void Wal::WriteGroups() {
       continue;
     }
     WalGroupBuilder& group = groups_.front();
-    group.Seal(incarnation_);
     WalFile& file = files_.at(GetWalFile(group.GetPosition()));
+    group.Seal(incarnation_, file.block_checksums.GetChecksum(GetWalOffset(group.GetPaddedEnd())));
+    file.block_checksums.RecordBlocks(GetWalOffset(group.GetPosition()), group.GetBytes());
     const auto start_time = request_start_times_.insert(request_start_times_.end(), GetTime());
     const absl::Status status = WriteGroup(*file.file, group);
     write_latency_ += (std::min(GetTime() - *start_time, kMaxLatencySample) - write_latency_) / kLatencySampleCount;
@@ -244,16 +246,26 @@ std::optional<Wal::WalFile> Wal::PrepareNextFile() {
       return PrepareNextFile();
     }
     ExitOnDiskError(environment_, status, old_name);
-    // HasDamagedWalGroup knows a recycled file by an old header after the WAL's end. This provides one for every end.
-    const uint64_t marker_offset = (file.size - 1) / kDiskBlockBytes * kDiskBlockBytes;
-    WalGroupBuilder marker(MakeWalPosition(number - 1, marker_offset), /*previous_end=*/UINT64_MAX, {});
-    marker.Seal(/*incarnation=*/0);
-    const WriteRequest request{marker_offset, marker.GetBytes()};
-    ExitOnDiskError(environment_, RetryWhileDiskIsFull([&] { return file.file->WriteDurably(request); }),
-                    GetWalFileName(number));
+    InitializeRecycledFile(file);
   }
   ExitOnDiskError(environment_, environment_.GetDisk().SyncDirectory(), "the data directory");
   return file;
+}
+
+void Wal::InitializeRecycledFile(WalFile& file) {
+  if (file.block_checksums.IsEmpty()) {
+    const absl::StatusOr<AlignedBuffer> contents = ReadBlocks(*file.file, 0, file.size);
+    if (contents.ok()) file.block_checksums.RecordBlocks(0, *contents);
+  }
+  // HasDamagedWalGroup knows a recycled file by an old header after the WAL's end. This provides one for every end. It
+  // names a file that never exists, because after a power loss this one can get a lower number.
+  const uint64_t marker_offset = (file.size - 1) / kDiskBlockBytes * kDiskBlockBytes;
+  WalGroupBuilder marker(MakeWalPosition(kFirstWalFile - 1, marker_offset), /*previous_end=*/UINT64_MAX, {});
+  marker.Seal(/*incarnation=*/0);
+  const WriteRequest request{marker_offset, marker.GetBytes()};
+  ExitOnDiskError(environment_, RetryWhileDiskIsFull([&] { return file.file->WriteDurably(request); }),
+                  GetWalFileName(file.number));
+  file.block_checksums.RecordBlocks(marker_offset, marker.GetBytes());
 }
 
 void Wal::AddFillCredit(uint64_t group_bytes) {

@@ -124,6 +124,8 @@ class Wal {
     uint64_t size;
     // The end of its last durable group.
     uint64_t end_offset = 0;
+    // Empty for a file that an earlier process released.
+    WalBlockChecksums block_checksums;
   };
 
   // Calls `wait_for_fill_budget` with the size of each write of zeros, and stops writing them once it returns false.
@@ -144,6 +146,8 @@ class Wal {
   absl::Status WriteGroup(File& file, const WalGroupBuilder& group);
   // Returns nothing if the disk is full.
   std::optional<WalFile> PrepareNextFile();
+  // Marks a renamed file as recycled. Suspends.
+  void InitializeRecycledFile(WalFile& file);
   bool WaitForFillBudget(uint64_t bytes);
   void AddFillCredit(uint64_t group_bytes);
 

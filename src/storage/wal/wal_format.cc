@@ -1,5 +1,6 @@
 #include "storage/wal/wal_format.h"
 
+#include <algorithm>
 #include <charconv>
 #include <cstring>
 
@@ -25,7 +26,26 @@ uint32_t ComputeGroupChecksum(std::string_view group, uint64_t incarnation) {
   return ComputeChecksum(group.substr(sizeof(uint32_t)), static_cast<uint32_t>(incarnation ^ (incarnation >> 32)));
 }
 
+uint32_t ComputeBlockChecksum(std::string_view block) { return ComputeChecksum(block.substr(0, kWalGroupHeaderBytes)); }
+
+bool HasOnlyZeros(std::string_view bytes) { return bytes.find_first_not_of('\0') == std::string_view::npos; }
+
 }  // namespace
+
+void WalBlockChecksums::RecordBlocks(uint64_t offset, std::string_view bytes) {
+  checksums_.resize(std::max<size_t>(checksums_.size(), RoundUpToBlock(offset + bytes.size()) / kDiskBlockBytes));
+  for (size_t start = 0; start < bytes.size(); start += kDiskBlockBytes) {
+    checksums_[(offset + start) / kDiskBlockBytes] = ComputeBlockChecksum(bytes.substr(start));
+  }
+}
+
+void WalBlockChecksums::RecordZeroedFile(uint64_t file_bytes) {
+  checksums_.assign(file_bytes / kDiskBlockBytes, ComputeBlockChecksum(std::string(kWalGroupHeaderBytes, '\0')));
+}
+
+uint32_t WalBlockChecksums::GetChecksum(uint64_t offset) const {
+  return offset / kDiskBlockBytes < checksums_.size() ? checksums_[offset / kDiskBlockBytes] : 0;
+}
 
 std::string GetWalFileName(WalFileNumber file) { return fmt::format("{}{:010}", kWalFilePrefix, file); }
 
@@ -49,12 +69,16 @@ WalPosition WalGroupBuilder::AddEntry(WalEntryType type, std::string_view payloa
   return position;
 }
 
-void WalGroupBuilder::Seal(uint64_t incarnation) {
+void WalGroupBuilder::Seal(uint64_t incarnation, uint32_t next_block_checksum) {
   GroupHeader header{0, kWalFormatVersion, position_, previous_end_, buffer_.size() - kWalGroupHeaderBytes};
   std::memcpy(buffer_.data(), &header, sizeof header);
   header.checksum = ComputeGroupChecksum(GetBytes(), incarnation);
   std::memcpy(buffer_.data(), &header, sizeof header);
-  buffer_.resize(RoundUpToBlock(buffer_.size()));
+  const size_t group_bytes = buffer_.size();
+  buffer_.resize(RoundUpToBlock(group_bytes));
+  if (const size_t offset = buffer_.size() - sizeof next_block_checksum; offset >= group_bytes) {
+    std::memcpy(buffer_.data() + offset, &next_block_checksum, sizeof next_block_checksum);
+  }
   is_sealed_ = true;
 }
 
@@ -68,8 +92,18 @@ std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition positi
   }
   const size_t group_bytes = kWalGroupHeaderBytes + entries.size();
   if (header.checksum != ComputeGroupChecksum(bytes.substr(0, group_bytes), incarnation)) return std::nullopt;
-  return WalGroup{header.format_version == kWalFormatVersion, header.previous_end, RoundUpToBlock(group_bytes), entries,
-                  position + kWalGroupHeaderBytes};
+  const size_t padded_bytes = RoundUpToBlock(group_bytes);
+  uint32_t next_block_checksum = 0;
+  if (const size_t offset = padded_bytes - sizeof next_block_checksum;
+      offset >= group_bytes && padded_bytes <= bytes.size()) {
+    std::memcpy(&next_block_checksum, bytes.data() + offset, sizeof next_block_checksum);
+  }
+  return WalGroup{header.format_version == kWalFormatVersion,
+                  header.previous_end,
+                  padded_bytes,
+                  entries,
+                  position + kWalGroupHeaderBytes,
+                  next_block_checksum};
 }
 
 uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position) {
@@ -78,7 +112,8 @@ uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position) {
   return RoundUpToBlock(kWalGroupHeaderBytes + header.entry_bytes);
 }
 
-bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPosition wal_end) {
+bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPosition wal_end, uint32_t block_checksum) {
+  if (block_checksum != 0 && !bytes.empty() && ComputeBlockChecksum(bytes) != block_checksum) return true;
   bool is_recycled = false;
   for (size_t offset = 0; offset < bytes.size(); offset += kDiskBlockBytes) {
     std::string_view block = bytes.substr(offset);
@@ -86,15 +121,17 @@ bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPositio
     if (!ConsumeFixed(block, header)) break;
     // Each of the two fields identifies the header if the other is damaged.
     if (header.position == position + offset || header.previous_end == wal_end) return true;
-    // A file's first group follows the previous file, whose end is unknown once that has been released.
-    if (GetWalOffset(position + offset) == 0 && header.format_version == kWalFormatVersion &&
-        GetWalFile(header.previous_end) + 1 == GetWalFile(position)) {
+    const bool is_old_header =
+        header.format_version == kWalFormatVersion && GetWalOffset(header.position) == GetWalOffset(position + offset);
+    // A file begins with zeros or an old header. Its own first group follows the previous file, whose end is unknown
+    // once that has been released.
+    if (GetWalOffset(position + offset) == 0 && !HasOnlyZeros(bytes.substr(0, kWalGroupHeaderBytes)) &&
+        (!is_old_header || GetWalFile(header.previous_end) == GetWalFile(position) - 1)) {
       return true;
     }
-    is_recycled |=
-        header.format_version == kWalFormatVersion && GetWalOffset(header.position) == GetWalOffset(position + offset);
+    is_recycled |= is_old_header;
   }
-  return !is_recycled && bytes.substr(0, 2 * kDiskBlockBytes).find_first_not_of('\0') != std::string_view::npos;
+  return !is_recycled && !HasOnlyZeros(bytes.substr(0, 2 * kDiskBlockBytes));
 }
 
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group) {

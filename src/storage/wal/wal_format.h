@@ -4,6 +4,9 @@
 //
 // An entry is a WalEntryType byte, a varint size and a payload. The checksum is seeded with the node's incarnation
 // and covers the group's own position, so neither a recycled file's contents nor user data can pass for a group.
+//
+// The last four bytes of the padding, if it has as many, hold the *block checksum* that the next block had when the
+// group was written, or 0. Any later write of a group changes it, whatever then happens to that group's header.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +14,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "storage/disk_io.h"
 
@@ -58,7 +62,7 @@ class WalGroupBuilder {
   // Returns the position of the payload.
   WalPosition AddEntry(WalEntryType type, std::string_view payload);
   // Completes the header and pads the group. No entry may follow.
-  void Seal(uint64_t incarnation);
+  void Seal(uint64_t incarnation, uint32_t next_block_checksum = 0);
 
   [[nodiscard]] bool IsSealed() const { return is_sealed_; }
   [[nodiscard]] WalPosition GetPosition() const { return position_; }
@@ -81,6 +85,22 @@ struct WalGroup {
   // The entries not yet consumed, and their position.
   std::string_view entries;
   WalPosition entries_position;
+  uint32_t next_block_checksum;
+};
+
+// The block checksums of one file. Each covers the bytes of its block that a group's header would take.
+class WalBlockChecksums {
+ public:
+  // `bytes` are whole blocks, which the file holds at `offset`.
+  void RecordBlocks(uint64_t offset, std::string_view bytes);
+  void RecordZeroedFile(uint64_t file_bytes);
+
+  [[nodiscard]] bool IsEmpty() const { return checksums_.empty(); }
+  // 0 if the block at `offset` has not been recorded.
+  [[nodiscard]] uint32_t GetChecksum(uint64_t offset) const;
+
+ private:
+  std::vector<uint32_t> checksums_;
 };
 
 // Returns the group at the front of `bytes`, if an intact one was written at `position`.
@@ -90,9 +110,10 @@ std::optional<WalGroup> ParseWalGroup(std::string_view bytes, WalPosition positi
 uint64_t PeekWalGroupBytes(std::string_view bytes, WalPosition position);
 
 // True if `bytes`, which are the rest of a file from `position` on and hold no intact group, show that a group was
-// written there. `wal_end` is the end of the last intact group of any file. A group that has been replaced by zeros
-// leaves no evidence, and neither does one without a header in a recycled file.
-bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPosition wal_end);
+// written there. `wal_end` is the end of the last intact group of any file. `block_checksum` is from the group that
+// ends at `position`, or 0. A group whose blocks have their earlier contents again leaves no evidence. Without a
+// `block_checksum`, neither does one that lacks its header in the middle of a recycled file.
+bool HasDamagedWalGroup(std::string_view bytes, WalPosition position, WalPosition wal_end, uint32_t block_checksum);
 
 // Removes the first entry of `group`. Returns DataLoss if it is malformed.
 absl::StatusOr<WalEntry> ConsumeWalEntry(WalGroup& group);

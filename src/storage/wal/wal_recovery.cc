@@ -76,7 +76,9 @@ void Wal::FinishRecovery() {
 absl::Status Wal::ReplayFile(WalFile& file, const UnneededWal& unneeded,
                              absl::FunctionRef<absl::Status(const WalEntry&)> replay_entry) {
   HEXAD_ASSIGN_OR_RETURN(const AlignedBuffer contents, ReadBlocks(*file.file, 0, file.size));
+  file.block_checksums.RecordBlocks(0, contents);
   std::string_view last_group_bytes;
+  uint32_t end_checksum = 0;
   for (size_t offset = 0; offset < contents.size();) {
     const std::string_view bytes(contents.data() + offset, contents.size() - offset);
     const WalPosition position = MakeWalPosition(file.number, offset);
@@ -104,13 +106,14 @@ absl::Status Wal::ReplayFile(WalFile& file, const UnneededWal& unneeded,
       HEXAD_RETURN_IF_ERROR(replay_entry(entry));
     }
     last_group_bytes = bytes.substr(0, group->padded_bytes);
+    end_checksum = group->next_block_checksum;
     offset += group->padded_bytes;
     durable_position_ = position + group->padded_bytes;
     file.end_offset = offset;
   }
   if (!last_group_bytes.empty()) last_replayed_group_.assign(last_group_bytes.data(), last_group_bytes.size());
   const WalPosition end = MakeWalPosition(file.number, file.end_offset);
-  if (HasDamagedWalGroup(std::string_view(contents).substr(file.end_offset), end, durable_position_)) {
+  if (HasDamagedWalGroup(std::string_view(contents).substr(file.end_offset), end, durable_position_, end_checksum)) {
     last_damaged_position_ = end;
   }
   return absl::OkStatus();

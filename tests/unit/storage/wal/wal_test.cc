@@ -231,6 +231,47 @@ TEST_F(WalTest, EndInsideARecycledFilesLastOldGroupIsNoDamage) {
   EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
 }
 
+// The last group ends at each offset of recycled files, including those that an earlier process released.
+TEST_F(WalTest, DetectsALastGroupWithoutItsHeaderInARecycledFile) {
+  options_.retained_wal_bytes = 0;
+  for (size_t round = 0; round < 60; ++round) {
+    WalPosition position = 0;
+    const auto body = [&](Wal& wal) {
+      for (size_t count = 0; count < 2 + round % 2 * 24; ++count) {
+        first_file_ = GetWalFile(wal.GetDurablePosition());
+        wal.ReleaseFiles(first_file_);
+        position = RoundDownToBlock(CommitEntry(wal, 100 + (round + count) % 5 * kDiskBlockBytes));
+      }
+    };
+    ASSERT_TRUE(RunProcess(body).ok());
+    ASSERT_TRUE(RunProcess().ok());
+    ASSERT_FALSE(has_damaged_tail_) << round;
+    for (size_t offset = 0; offset < kWalGroupHeaderBytes; ++offset) CorruptByte(position + offset);
+    ASSERT_TRUE(RunProcess().ok());
+    ASSERT_TRUE(has_damaged_tail_) << round;
+  }
+  EXPECT_GT(simulator_.GetProbeCount("storage.wal_file_recycled"), 0);
+}
+
+// One power loss undoes the rename of a recycled file, and keeps its marker. The next start recycles that file under a
+// lower number, and a second power loss keeps only that rename.
+TEST_F(WalTest, MarkerOfARecycledFileIsNoDamageUnderAnyNumber) {
+  options_.retained_wal_bytes = 0;
+  const auto body = [&](Wal& wal) {
+    for (int count = 0; count < 60; ++count) wal.ReleaseFiles(first_file_ = GetWalFile(CommitEntry(wal)));
+    Sleep(1s);
+  };
+  ASSERT_TRUE(RunProcess(body).ok());
+  machine_.CutPower();
+  const auto recycled_file = machine_.GetDisk().TakeSnapshot().at(GetWalFileName(first_file_ + 1));
+  ASSERT_NE(recycled_file.blocks.rbegin()->second, nullptr);
+  std::string contents(recycled_file.size, '\0');
+  for (const auto& [index, block] : recycled_file.blocks) {
+    if (block != nullptr) std::ranges::copy(*block, contents.data() + index * kDiskBlockBytes);
+  }
+  EXPECT_FALSE(HasDamagedWalGroup(contents, MakeWalPosition(first_file_, 0), MakeWalPosition(first_file_ - 1, 0), 0));
+}
+
 TEST_F(WalTest, NeverReplaysARecycledFilesOldContents) {
   options_.retained_wal_bytes = 0;
   WalPosition last_position = 0;
