@@ -35,6 +35,7 @@ class RpcServer::Connection {
 
  private:
   void Finish(const absl::Status& status) {
+    is_disconnected_ = true;
     while (running_call_count_ > 0) progress_.Wait();
     if (absl::IsInvalidArgument(status) || absl::IsUnimplemented(status) || absl::IsUnauthenticated(status) ||
         absl::IsPermissionDenied(status)) {
@@ -94,9 +95,9 @@ class RpcServer::Connection {
       std::string reply_body;
       absl::Status status;
       if (EventLoop::GetCurrent() == &server_loop_ || server_.bulk_loop_choosers_.contains(handler->first)) {
-        status = handler->second(body, reply_body);
+        status = handler->second(body, reply_body, is_disconnected_);
       } else {
-        RunOnLoop(server_loop_, [&] { status = handler->second(body, reply_body); });
+        RunOnLoop(server_loop_, [&] { status = handler->second(body, reply_body, is_disconnected_); });
       }
       if (reply_body.size() > kMaxFrameBytes - 32) status = absl::ResourceExhaustedError("the reply exceeds a frame");
       SendReply(status.ok() ? RpcReply{call_id, std::string_view(reply_body)} : RpcReply{call_id, status});
@@ -128,6 +129,7 @@ class RpcServer::Connection {
   bool is_flushing_ = false;
   bool is_broken_ = false;
   bool is_stream_ = false;
+  DisconnectionFlag is_disconnected_ = false;
 };
 
 absl::Status RpcServer::Listen(Network& network, const std::string& address) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -17,14 +18,27 @@ namespace hexad {
 // Handlers run in fibers on the loop that called Listen, concurrently. It must live until the process ends.
 class RpcServer {
  public:
+  using DisconnectionFlag = std::atomic<bool>;
+
   template <typename Request, typename Reply>
   void HandleCalls(std::function<absl::Status(const Request&, Reply&)> handler) {
+    HandleCancellableCalls<Request, Reply>(
+        [handler = std::move(handler)](const Request& request, Reply& reply, const DisconnectionFlag&) {
+          return handler(request, reply);
+        });
+  }
+
+  // For long calls, which should end once their client has disconnected. An RpcClient does that when it is destroyed,
+  // or when a call times out after seconds without any reply.
+  template <typename Request, typename Reply>
+  void HandleCancellableCalls(std::function<absl::Status(const Request&, Reply&, const DisconnectionFlag&)> handler) {
     call_handlers_[Request().GetTypeName()] = [handler = std::move(handler)](std::string_view body,
-                                                                             std::string& reply_body) {
+                                                                             std::string& reply_body,
+                                                                             const DisconnectionFlag& is_disconnected) {
       Request request;
       HEXAD_RETURN_IF_ERROR(ParseMessage(body, request));
       Reply reply;
-      HEXAD_RETURN_IF_ERROR(handler(request, reply));
+      HEXAD_RETURN_IF_ERROR(handler(request, reply, is_disconnected));
       reply.AppendToString(&reply_body);
       return absl::OkStatus();
     };
@@ -55,8 +69,9 @@ class RpcServer {
 
  private:
   class Connection;
+  using CallHandler = std::function<absl::Status(std::string_view, std::string&, const DisconnectionFlag&)>;
 
-  std::map<std::string, std::function<absl::Status(std::string_view, std::string&)>, std::less<>> call_handlers_;
+  std::map<std::string, CallHandler, std::less<>> call_handlers_;
   std::map<std::string, std::function<absl::Status(std::string_view, Channel&)>, std::less<>> stream_handlers_;
   std::map<std::string, std::function<EventLoop&()>, std::less<>> bulk_loop_choosers_;
 };

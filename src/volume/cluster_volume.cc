@@ -305,9 +305,9 @@ class ClusterVolume final : public Volume {
           if (peer_service_ != nullptr) peer_service_->FillStatus(status);
           return absl::OkStatus();
         });
-    rpc_server_.HandleCalls<pb::VerifyRequest, pb::VerifyReply>(
-        [this](const pb::VerifyRequest& request, pb::VerifyReply& reply) {
-          return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->Verify(request, reply);
+    rpc_server_.HandleCancellableCalls<pb::VerifyRequest, pb::VerifyReply>(
+        [this](const pb::VerifyRequest& request, pb::VerifyReply& reply, const std::atomic<bool>& is_disconnected) {
+          return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->Verify(request, reply, is_disconnected);
         });
     rpc_server_.HandleStreams<pb::OpenRedoStream>([this](const pb::OpenRedoStream& request, Channel& channel) {
       return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->ServeReplica(request, channel);

@@ -266,9 +266,10 @@ absl::Status WriterTerm::ServeReplica(const pb::OpenRedoStream& request, Channel
   return publisher_->ServeReplica(request, channel);
 }
 
-absl::Status WriterTerm::Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply) {
+absl::Status WriterTerm::Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply,
+                                const std::atomic<bool>& is_disconnected) {
   if (!is_promoted_) return absl::UnavailableError("this server is still recovering the volume");
-  return verifications_.HandleRequest(request, reply);
+  return verifications_.HandleRequest(request, reply, is_disconnected);
 }
 
 void WriterTerm::FillStatus(pb::ServerStatus& status) {

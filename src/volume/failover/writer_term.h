@@ -39,7 +39,8 @@ class WriterTerm {
   // Only once GetLogWriter is not null.
   absl::Status ConfirmLeadership(TimePoint deadline);
   absl::Status ServeReplica(const pb::OpenRedoStream& request, Channel& channel);
-  absl::Status Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply);
+  absl::Status Verify(const pb::VerifyRequest& request, pb::VerifyReply& reply,
+                      const std::atomic<bool>& is_disconnected);
   void FillStatus(pb::ServerStatus& status);
   [[nodiscard]] bool IsServing() const { return is_promoted_ && !is_deposed_; }
   // Appends a transaction that changes no engine page, unless writes are refused.

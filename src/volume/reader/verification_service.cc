@@ -20,7 +20,10 @@ constexpr Duration kResumptionTimeout = 24h;
 
 class VerificationService::Run final : public CheckMonitor {
  public:
-  [[nodiscard]] bool IsInterrupted() const { return is_abandoned || GetTime() >= interruption_time; }
+  [[nodiscard]] bool IsInterrupted() const {
+    return is_caller_disconnected != nullptr ? is_caller_disconnected->load()
+                                             : is_abandoned || GetTime() >= interruption_time;
+  }
 
   bool ReportProgress(uint64_t checked_page_count) override {
     progress.set_checked_page_count(checked_page_count);
@@ -28,6 +31,10 @@ class VerificationService::Run final : public CheckMonitor {
   }
 
   bool WaitForResumption() override {
+    if (is_caller_disconnected != nullptr) {
+      RecordProbe("volume.verify_cancelled");
+      return false;
+    }
     RecordProbe("volume.verify_paused");
     for (const TimePoint deadline = GetTime() + kResumptionTimeout; IsInterrupted() && !is_abandoned;) {
       if (!changed.Wait(deadline)) is_abandoned = true;
@@ -36,6 +43,8 @@ class VerificationService::Run final : public CheckMonitor {
   }
 
   uint64_t id = 0;
+  // Only for a run without an id, which no other request can resume.
+  const std::atomic<bool>* is_caller_disconnected = nullptr;
   pb::VerifyReply progress;
   DamageReports damage_reports;
   std::optional<absl::Status> result;
@@ -44,7 +53,8 @@ class VerificationService::Run final : public CheckMonitor {
   ConditionVariable changed;
 };
 
-absl::Status VerificationService::HandleRequest(const pb::VerifyRequest& request, pb::VerifyReply& reply) {
+absl::Status VerificationService::HandleRequest(const pb::VerifyRequest& request, pb::VerifyReply& reply,
+                                                const std::atomic<bool>& is_disconnected) {
   absl::Status status;
   RunOnLoop(loop_, [&] {
     if (request.run_id() != 0) {
@@ -52,6 +62,7 @@ absl::Status VerificationService::HandleRequest(const pb::VerifyRequest& request
       return;
     }
     Run run;
+    run.is_caller_disconnected = &is_disconnected;
     status = ExecuteRun(run);
     reply = run.progress;
   });

@@ -18,8 +18,9 @@ class VerificationService {
   VerificationService(VolumeState& state, VolumeListener& listener, EventLoop& loop)
       : state_(state), listener_(listener), loop_(loop) {}
 
-  // Suspends.
-  absl::Status HandleRequest(const pb::VerifyRequest& request, pb::VerifyReply& reply);
+  // A run without an id ends once `is_disconnected` is set. Suspends.
+  absl::Status HandleRequest(const pb::VerifyRequest& request, pb::VerifyReply& reply,
+                             const std::atomic<bool>& is_disconnected);
   // Of the running comparisons, or Lsn::GetMax().
   [[nodiscard]] Lsn GetOldestSnapshot() const { return oldest_snapshot_; }
 

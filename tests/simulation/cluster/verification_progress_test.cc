@@ -67,5 +67,23 @@ TEST_P(VerificationProgressTest, FinishesWhileSnapshotsExpireAndAReplicaReattach
   });
 }
 
+TEST_P(VerificationProgressTest, RunWithoutIdEndsOnceItsCallerHasDisconnected) {
+  scenario_.GetSimulator().RunFiber([&](Environment&) {
+    PageEngine& writer = engines_.emplace_back(scenario_, "writer", "a");
+    ASSERT_TRUE(WaitUntil([&] { return writer.IsPromoted(); }, 20s));
+    scenario_.GetOperator().RequireRedundancy();
+    Spawn([&] { RunLoad(writer); });
+    Sleep(1s);
+    Simulator& simulator = scenario_.GetSimulator();
+    {
+      RpcClient client(simulator.GetTestMachine().GetEnvironment().GetNetwork(), *EventLoop::GetCurrent(),
+                       Scenario::GetAddress(writer.GetMachine()));
+      ASSERT_EQ(client.Call<pb::VerifyReply>(pb::VerifyRequest(), GetTime() + 500ms).status().code(),
+                absl::StatusCode::kDeadlineExceeded);
+    }
+    EXPECT_TRUE(WaitUntil([&] { return simulator.GetProbeCount("volume.verify_cancelled") == 1; }, 1s));
+  });
+}
+
 }  // namespace
 }  // namespace hexad::simulation
