@@ -139,8 +139,8 @@ class Volume {
                          ReadCallback callback) = 0;
 
   // For an engine's check of its structures: has the storage nodes check pages of keyed cells as of `snapshot`, so that
-  // only their outlines cross the network. Visits each page at most once, in any order. It omits a page that has no
-  // outline, or that a few copies have not served: use ReadPage then. Suspends.
+  // only their outlines cross the network. Visits each page at most once, in any order, on any one loop. It omits a
+  // page that has no outline, or that a few copies have not served: use ReadPage then. Suspends.
   virtual void ReadOutlines(std::span<const PageId> /*page_ids*/, Lsn /*snapshot*/, OutlineVisitor /*visit*/) {}
 
   // The methods below are for the writer only.

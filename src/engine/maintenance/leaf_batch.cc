@@ -9,6 +9,12 @@ KeyBounds GetChildBounds(const Page& node, size_t index, std::optional<std::stri
   return {GetKey(node, index), index + 1 < GetCellCount(node) ? GetKey(node, index + 1) : upper_bound};
 }
 
+void LeafBatch::ReserveLeaves(size_t leaf_count) {
+  leaves_.reserve(leaf_count);
+  outlined_page_ids_.reserve(leaf_count);
+  outlined_indexes_.reserve(leaf_count);
+}
+
 void LeafBatch::AddLeaf(const std::shared_ptr<const LeafParent>& parent, size_t index, bool requests_outline) {
   if (parents_.empty() || parents_.back() != parent) parents_.push_back(parent);
   const PageId page_id = GetChild(parent->node, index);

@@ -38,6 +38,7 @@ class LeafBatch : public std::enable_shared_from_this<LeafBatch> {
     bool has_overflow_cells = false;
   };
 
+  void ReserveLeaves(size_t leaf_count);
   // Adds the child at `index`. Without `requests_outline`, the page must be read.
   void AddLeaf(const std::shared_ptr<const LeafParent>& parent, size_t index, bool requests_outline);
   [[nodiscard]] size_t GetLeafCount() const { return leaves_.size(); }

@@ -302,15 +302,16 @@ class Verifier {
               });
       return;
     }
+    for (const PageId child : children) engine_.pool.GetFrames().GetTable().PrefetchBucket(child);
     const auto parent = std::make_shared<const LeafParent>(LeafParent{node, std::optional<std::string>(bounds.upper)});
     for (size_t index = first_index; index < cell_count; ++index) {
       // An outline cannot count the entries from `next_key_` on. A cached page is checked, since queries use that.
       const bool is_resumed = index == first_index && GetKey(node, index) < next_key_;
+      const size_t batch_leaf_count =
+          std::clamp(checked_leaf_count_ / kBatchGrowthDivisor, kMinBatchLeafCount, kMaxBatchLeafCount);
+      if (next_batch_->GetLeafCount() == 0) next_batch_->ReserveLeaves(batch_leaf_count);
       next_batch_->AddLeaf(parent, index, !is_resumed && engine_.pool.FindFrame(children[index]) == nullptr);
-      if (next_batch_->GetLeafCount() >=
-          std::clamp(checked_leaf_count_ / kBatchGrowthDivisor, kMinBatchLeafCount, kMaxBatchLeafCount)) {
-        StartNextBatch();
-      }
+      if (next_batch_->GetLeafCount() >= batch_leaf_count) StartNextBatch();
     }
   }
 

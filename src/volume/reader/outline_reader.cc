@@ -176,9 +176,10 @@ class OutlineReader::Call {
 };
 
 void OutlineReader::ReadOutlines(std::span<const PageId> page_ids, Lsn snapshot, Volume::OutlineVisitor visit) {
-  if (WaitUntilReadable(state_, snapshot, GetTime() + kDistributionTimeout)) {
-    Call(*this, page_ids, snapshot, visit).ReadAll();
-  }
+  if (!WaitUntilReadable(state_, snapshot, GetTime() + kDistributionTimeout)) return;
+  // The caller's loop limits the speed of a verification, and these requests would be half of its work.
+  const std::vector<EventLoop*>& loops = state_.topology.GetCallLoops();
+  RunOnLoop(*loops[call_count_++ % loops.size()], [&] { Call(*this, page_ids, snapshot, visit).ReadAll(); });
 }
 
 }  // namespace hexad::volume

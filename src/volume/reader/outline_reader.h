@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <span>
@@ -21,6 +22,7 @@ class OutlineReader {
   class Call;
 
   VolumeState& state_;
+  std::atomic<size_t> call_count_ = 0;
   std::mutex mutex_;
   // When a request to each node last failed. Such a node is avoided for a while.
   std::map<const Node*, TimePoint> failure_times_;
