@@ -12,6 +12,8 @@ namespace hexad::backup {
 namespace {
 
 constexpr int kRetryPeriodCount = 3;
+// Bounds the number of log runs, each of which costs the restore of every segment a request.
+constexpr int kMaxSnapshotAgeInRetentions = 4;
 
 const pb::SegmentSnapshot& GetNewestSnapshot(const pb::Catalog::Segment& segment) {
   return *segment.snapshots().rbegin();
@@ -21,6 +23,22 @@ uint64_t CountBytes(const pb::SegmentSnapshot& snapshot) {
   uint64_t size = 0;
   for (const pb::SortedRun& layer : snapshot.layers()) size += layer.size_bytes();
   return size;
+}
+
+// Retention can drop the log only once every segment has a newer snapshot. Returns true if those of the changed
+// segments would upload no more than that log takes.
+bool AreSnapshotsSmallerThanLog(const pb::Catalog& catalog) {
+  uint64_t snapshot_bytes = 0;
+  uint64_t replay_start = UINT64_MAX;
+  for (const pb::Catalog::Segment& segment : catalog.segments()) {
+    if (segment.log_bytes() > 0) snapshot_bytes += CountBytes(GetNewestSnapshot(segment));
+    replay_start = std::min(replay_start, GetNewestSnapshot(segment).complete_lsn());
+  }
+  uint64_t log_bytes = 0;
+  for (const pb::LogRun& run : catalog.log_runs()) {
+    if (run.last().lsn() > replay_start) log_bytes += run.run().size_bytes();
+  }
+  return snapshot_bytes <= log_bytes;
 }
 
 }  // namespace
@@ -42,7 +60,10 @@ bool SnapshotScheduler::HasLongLog(const pb::Catalog::Segment& segment) const {
 std::vector<SegmentId> SnapshotScheduler::ListDueSegments() const {
   const pb::Catalog& catalog = context_.archive.GetCatalog();
   const uint64_t start_lsn = GetContiguousStart(catalog).GetValue();
-  const int64_t min_time_us = GetHead(catalog).time_us() - context_.options.retention / 2 / 1us;
+  const Duration retention = context_.options.retention;
+  const Duration max_age =
+      AreSnapshotsSmallerThanLog(catalog) ? retention / 2 : kMaxSnapshotAgeInRetentions * retention;
+  const int64_t min_time_us = GetHead(catalog).time_us() - max_age / 1us;
   std::vector<SegmentId> urgent_segments;
   std::vector<SegmentId> other_segments;
   for (const pb::Catalog::Segment& segment : catalog.segments()) {

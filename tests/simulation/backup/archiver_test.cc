@@ -312,6 +312,26 @@ TEST_F(ArchiverTest, RetentionBoundsTheStoreAndKeepsEveryAdvertisedPoint) {
   });
 }
 
+TEST_F(ArchiverTest, RetentionPostponesSnapshotsThatAreLargerThanTheLog) {
+  configuration.workload.group_count = 40;
+  options.retention = 2s;
+  options.min_snapshot_log_bytes = UINT64_MAX;
+  RunScript([&] {
+    const auto count_uploads = [&] {
+      return source->GetProbeCount("backup.snapshot_full") + source->GetProbeCount("backup.snapshot_incremental");
+    };
+    source->RunLoad(6s);
+    Sleep(5 * options.retention);
+    const uint64_t upload_count = count_uploads();
+    const Lsn head_lsn = Lsn::FromValue(backup::GetHead(source->OpenArchive().GetCatalog()).lsn());
+    // The writer's empty commits keep changing a page. Without the postponement, each retention has two snapshots.
+    Sleep(12 * options.retention);
+    EXPECT_THAT(count_uploads() - upload_count, testing::AllOf(testing::Ge(2), testing::Lt(12)));
+    EXPECT_GT(backup::GetContiguousStart(source->OpenArchive().GetCatalog()), head_lsn);
+    source->CheckRandomRestores(3);
+  });
+}
+
 TEST_F(ArchiverTest, RetentionKeepsThePinnedTargetUntilThePinExpires) {
   options.retention = 2s;
   RunScript([&] {
