@@ -27,6 +27,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Compact frames and wide read batches](decisions/compact_frames.md)
 - [The cost of a cold row change](decisions/cold_row_cost.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
+- [Five levels of disk space](decisions/disk_space_levels.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)
 - [Freeing a dropped tree](decisions/dropping_a_tree.md)
 - [Tracking durable points](decisions/durable_points.md)

@@ -13,3 +13,6 @@ KnownIssue.LowNodeCannotCleanLargePageFiles is a different case: that node is on
 
 **Attempt.** Steps were allowed to write down to 5/32 reserve, where page repair stops. The node recovered on 1 of 4 seeds, and the change takes
 the space that repairs and cleaning need. It was undone. The WAL files of 0.2.0 take up to 64 MiB, so with a small reserve no step would fit.
+
+**Since the [levels](../decisions/disk_space_levels.md) were simplified,** page writes stop at 1/8 reserve, and the node recovers from 1/4 on 3 of 4 seeds. On the fourth, four steps wrote 740 KiB of pages
+and freed 500 KiB of WAL: the oldest redo creates pages that are larger than itself. No threshold removes that, so the test now leaves 1/8.

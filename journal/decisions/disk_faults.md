@@ -51,7 +51,7 @@ page every 5 s, repair prefers a valid image, and a reader gives up only when a 
 
 ## Full disks
 
-The thresholds are in docs/storage.md. Their order is the design: whatever frees space stops last. Recovery needs gossip,
+The thresholds have since become [five levels](disk_space_levels.md). Their order is the design: whatever frees space stops last. Recovery needs gossip,
 so that stops after the writer's chunks do.
 
 - **Freeing pages needed no new operation.** A bare `Initialize` record gives an image of under 100 bytes that keeps its

@@ -20,7 +20,7 @@ constexpr uint64_t kLearnerMarginDivisor = 8;
 // NodeStatus.learner_space_bytes is 0 at this fraction of the reserve above the reserve.
 constexpr uint64_t kLearnerLimitDivisor = 4;
 // As storage::SpaceUse: a node fetches chunks, and takes the writer's, only above these shares of its reserve.
-constexpr double kFetchReserveShare = 3.0 / 8;
+constexpr double kFetchReserveShare = 1.0 / 4;
 constexpr double kAppendReserveShare = 1.0 / 2;
 constexpr int kMaxSpaceFailureCount = 20;
 // Learners that a node loses within this time count as one failure.

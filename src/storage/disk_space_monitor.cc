@@ -12,24 +12,38 @@ namespace {
 
 // The reserve is at most this fraction of the disk.
 constexpr uint64_t kCapacityDivisor = 4;
-constexpr int64_t kReservePartCount = 32;
 // A low node needs this fraction of the reserve more to become sufficient again.
 constexpr int64_t kMarginDivisor = 8;
-// A page file is at most this fraction of the reserve, which is a quarter of the space between kCleaning and
-// kPageWrite.
-constexpr uint64_t kPageFileDivisor = 32;
+// A page file is at most this fraction of the reserve. So are the dead images of a low node, and the space that
+// cleaning leaves for the manifest.
+constexpr int64_t kPageFileDivisor = 32;
 // These bound the number of page files if the reserve is tiny.
 constexpr uint64_t kMinPageFileBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxPageFileCount = 16384;
-// A low node keeps at most this fraction of its reserve in dead images, which is well below the margin of its level.
-constexpr int64_t kLowSpaceGarbageDivisor = 64;
-// A reclaiming node keeps at most this fraction of its reserve in WAL files that it does not need.
-constexpr uint64_t kSpareWalDivisor = 16;
-// A WAL file is at most this fraction of the reserve, which is a quarter of the space between kAppend and kPageWrite.
+// A WAL file is at most this fraction of the reserve. So are the files that a reclaiming node keeps without need.
 constexpr uint64_t kWalFileDivisor = 16;
 // These bound the number of WAL files, which are all open, if the reserve is tiny.
 constexpr uint64_t kMinWalFileSizeLimit = uint64_t{2} << 20;
 constexpr uint64_t kMaxWalFileCount = 256;
+
+// The free space at which `use` stops. From the reserve down, each level is half of the previous one.
+int64_t ComputeMinFreeBytes(SpaceUse use, int64_t reserve_bytes) {
+  switch (use) {
+    case SpaceUse::kOptionalCopy:
+      return reserve_bytes + 2 * (reserve_bytes / kMarginDivisor);
+    case SpaceUse::kNewCopy:
+      return reserve_bytes;
+    case SpaceUse::kAppend:
+      return reserve_bytes / 2;
+    case SpaceUse::kGossip:
+      return reserve_bytes / 4;
+    case SpaceUse::kPageWrite:
+      return reserve_bytes / 8;
+    case SpaceUse::kCleaning:
+      break;
+  }
+  return reserve_bytes / kPageFileDivisor;
+}
 
 uint64_t ComputeReserveBytes(const StorageOptions& options, uint64_t capacity_bytes) {
   return std::min(options.disk_reserve_bytes, capacity_bytes / kCapacityDivisor);
@@ -57,7 +71,7 @@ void DiskSpaceMonitor::MeasureSpace(uint64_t backlog_bytes) {
       std::max({GetReserveBytes() / kWalFileDivisor, max_wal_bytes / kMaxWalFileCount, kMinWalFileSizeLimit});
   const int64_t spare_bytes = available_bytes_ - backlog_bytes_;
   is_reclaiming_ = spare_bytes < 2 * reserve_bytes;
-  affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kLowSpaceGarbageDivisor);
+  affordable_garbage_bytes_ = std::max(spare_bytes - reserve_bytes, reserve_bytes / kPageFileDivisor);
 
   const pb::SpaceLevel level = ComputeLevel(0, 0);
   if (level == level_) return;
@@ -80,12 +94,12 @@ pb::SpaceLevel DiskSpaceMonitor::ComputeLevel(int64_t added_disk_bytes, int64_t 
   return available_bytes_ - reserve_bytes_ - margin_bytes < needed_bytes ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
 }
 
-uint64_t DiskSpaceMonitor::GetReclaimingWalBytes() const { return GetReserveBytes() / kSpareWalDivisor; }
+uint64_t DiskSpaceMonitor::GetReclaimingWalBytes() const { return GetReserveBytes() / kWalFileDivisor; }
 
 int64_t DiskSpaceMonitor::GetUsableBytes(SpaceUse use) const {
   if (is_wal_full_ && (use == SpaceUse::kGossip || use == SpaceUse::kAppend)) return 0;
   const int64_t backlog_bytes = use == SpaceUse::kOptionalCopy ? backlog_bytes_.load() : 0;
-  return available_bytes_ - backlog_bytes - reserve_bytes_ / kReservePartCount * static_cast<int>(use);
+  return available_bytes_ - backlog_bytes - ComputeMinFreeBytes(use, reserve_bytes_);
 }
 
 SpaceUse DiskSpaceMonitor::GetCatchUpUse(SpaceUse use) const {

@@ -10,21 +10,20 @@
 
 namespace hexad::storage {
 
-// Each use stops when only this many 32nds of the reserve are available. Work that frees space stops last, so that a
-// node can always recover by itself. See journal/decisions/disk_faults.md.
+// In the order in which they stop, from last to first. Work that frees space stops last, so that a node can always
+// recover by itself. See journal/decisions/disk_space_levels.md.
 enum class SpaceUse {
-  kCleaning = 4,
-  // A damaged page keeps its file from being cleaned. This leaves the space to clean one.
-  kPageRepair = 5,
+  // Also page repair, since a damaged page keeps its file from being cleaned.
+  kCleaning,
   // Materialization, and the transfer to a copy that has fallen behind.
-  kPageWrite = 8,
+  kPageWrite,
   // Recovery and membership changes need the copies to exchange their tails.
-  kGossip = 12,
-  kAppend = 16,
+  kGossip,
+  kAppend,
   // A learner without which its segment has no write quorum.
-  kNewCopy = 28,
+  kNewCopy,
   // Any other learner. The backlog counts as used, as it does for the level, so that this never makes the node low.
-  kOptionalCopy = 40,
+  kOptionalCopy,
 };
 
 // The size at which page files end on a disk of `capacity_bytes`: `max_page_file_bytes`, or less if the space that is

@@ -171,7 +171,10 @@ void Scrubber::RepairCopy(SegmentCopy& copy) {
   std::vector<PageIndex> repaired_pages;
   size_t member_index = 0;
   for (const PageIndex page : pages_to_fetch) {
-    const bool has_space = store_.GetDiskSpace().HasSpace(SpaceUse::kPageRepair, kMaxPageImageBytes);
+    // Unlike other page writes, a repair may use the space of cleaning, except that for one file.
+    const DiskSpaceMonitor& space = store_.GetDiskSpace();
+    const bool has_space = space.HasSpace(SpaceUse::kPageWrite, kMaxPageImageBytes) ||
+                           space.HasSpace(SpaceUse::kCleaning, options_.max_page_file_bytes + kMaxPageImageBytes);
     const std::optional<std::string> image = has_space ? FetchPage(copy, page, member_index) : std::nullopt;
     // A stored image that can be read again is preferable to an invalid one, or to none.
     if (!image || GetPageImageHeader(*image).is_invalid) {

@@ -128,7 +128,7 @@ class PlanningTest : public testing::Test {
     now_ += options_.repair.rebalance_delay;
   }
 
-  // With a reserve of 800 bytes, a node fetches chunks only above 300.
+  // With a reserve of 800 bytes, a node fetches chunks only above 200.
   void ReportExhausted(const std::string& node, uint64_t scl, uint64_t available_bytes) {
     Report({node}, {.scl = scl});
     ReportLearnerSpace({node}, static_cast<int64_t>(available_bytes) - 1600);
@@ -939,7 +939,7 @@ TEST_F(PlanningTest, LearnerReplacesExhaustedVoterBeforeRetiringVoter) {
   StartDrain("b2");
   SetMembership(kOldSet, kNewSet);
   Report({"a1", "a2", "b2", "b3"}, {.scl = 100});
-  ReportExhausted("b1", /*scl=*/90, /*available_bytes=*/300);
+  ReportExhausted("b1", /*scl=*/90, /*available_bytes=*/200);
   EXPECT_THAT(FinishChanges(), ElementsAre("a1", "a2", "b2", "c1", "c2", "b3"));
 }
 
@@ -959,7 +959,7 @@ TEST_F(PlanningTest, ChangeInOtherSiteDoesNotDelayMoveOfExhaustedVoter) {
   StartDrain("b2");
   SetMembership(kOldSet, kNewSet);
   Report({"a2", "b1", "b2", "b3"}, {.scl = 100});
-  ReportExhausted("a1", /*scl=*/90, /*available_bytes=*/300);
+  ReportExhausted("a1", /*scl=*/90, /*available_bytes=*/200);
   EXPECT_EQ(FinishChanges(), kOldSet);
   EXPECT_FALSE(state_.GetSegment(0).IsJoint());
   ReportLearnerSpace({"a3"}, 5000);
@@ -969,7 +969,7 @@ TEST_F(PlanningTest, ChangeInOtherSiteDoesNotDelayMoveOfExhaustedVoter) {
 TEST_F(PlanningTest, JointMembershipWaitsForExhaustedVoterThatFetchesChunks) {
   SetMembership(kOldSet, kNewSet);
   Report({"a2", "b1", "b2", "b3"}, {.scl = 100});
-  ReportExhausted("a1", /*scl=*/90, /*available_bytes=*/301);
+  ReportExhausted("a1", /*scl=*/90, /*available_bytes=*/201);
   EXPECT_FALSE(Plan());
   // Once it has the target, it needs no space.
   ReportExhausted("a1", /*scl=*/100, /*available_bytes=*/0);

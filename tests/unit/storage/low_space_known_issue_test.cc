@@ -80,9 +80,9 @@ TEST(KnownIssueTest, DISABLED_FilledNodeCannotMaterializeBacklog) {
         cluster.SendChunks({0}, cluster.GetModel().CreateChunk(10, kStoredPageCount));
         cluster.CommitChunks({0}, 1, /*record_count=*/1);
       }
-      // Release 0.2.0 writes pages until 1/4 reserve is left. This release stops fetching such a backlog at 7/8.
+      // Page writes stop at 1/8 reserve. The node itself stops fetching such a backlog at one reserve.
       simulation::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
-      const uint64_t available_bytes = is_filled ? kReserveBytes / 4 : kReserveBytes * 7 / 8;
+      const uint64_t available_bytes = is_filled ? kReserveBytes / 8 : kReserveBytes * 7 / 8;
       for (int count = 0; count < 3; ++count) {
         disk.GetOptions().capacity_bytes = disk.GetUsedBytes() + available_bytes;
         Sleep(10s);
