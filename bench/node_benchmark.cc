@@ -49,11 +49,13 @@ struct BenchmarkOptions {
   size_t redo_mebibytes = 0;
   size_t update_bytes = sizeof(Lsn);
   double hot_share = 0;
+  bool is_append_only = false;
   bool uses_deltas = true;
   size_t cache_mebibytes = 0;
   int duration_seconds = 1800;
   int report_seconds = 60;
   bool should_restart = false;
+  size_t load_thread_count = 8;
   // Set by the process that has run the load, for the one that replaces it.
   bool is_restarted = false;
 };
@@ -159,7 +161,7 @@ class NodeBenchmark {
       std::string operations;
       AppendInitialize(operations);
       AppendInsertCells(operations, 0, std::vector<std::string_view>(rows.begin(), rows.end()));
-      AddRecord(number, operations);
+      AddRecord(number, options_.rows_per_page - 1, operations);
       const size_t chunk_page_count = kPagesPerLoadChunk * kMaxRowsPerPage / options_.rows_per_page;
       if (number % (chunk_page_count * copies_.size()) != 0 && number + 1 < pages_.size()) continue;
       CommitRecords();
@@ -181,7 +183,9 @@ class NodeBenchmark {
     for (TimePoint tick = start_time; tick <= start_time + options_.duration_seconds * 1s; tick += kTickPeriod) {
       SleepUntil(tick);
       const double seconds = (tick - start_time) / 1.0s;
-      for (; static_cast<double>(record_count_) < seconds * options_.record_rate; ++record_count_) UpdateRow();
+      for (; static_cast<double>(record_count_) < seconds * options_.record_rate; ++record_count_) {
+        options_.is_append_only ? AppendRow() : UpdateRow();
+      }
       Spawn([this, tick] {
         CommitRecords();
         samples_.commit_latencies.AddSample(GetTime() - tick);
@@ -199,10 +203,9 @@ class NodeBenchmark {
   struct PageState {
     Lsn lsn;
     uint16_t version = 0;
+    // Of the row that the record at `lsn` has written.
+    uint8_t row_index = 0;
   };
-
-  // The row that the record at `lsn` updates.
-  [[nodiscard]] size_t GetRowIndex(Lsn lsn) const { return lsn.GetValue() % options_.rows_per_page; }
 
   [[nodiscard]] PageId GetPageId(size_t number) const {
     return {static_cast<SegmentId>(number % copies_.size()), static_cast<PageIndex>(number / copies_.size())};
@@ -217,11 +220,11 @@ class NodeBenchmark {
     return row;
   }
 
-  void AddRecord(size_t number, std::string_view operations) {
+  void AddRecord(size_t number, size_t row_index, std::string_view operations) {
     PageState& page = pages_[number];
     last_lsn_ = last_lsn_ + 1;
     builders_[GetPageId(number).segment].AddRecord({last_lsn_, GetPageId(number), page.version, true, operations});
-    page = {last_lsn_, GetNextPageVersion(page.version, operations)};
+    page = {last_lsn_, GetNextPageVersion(page.version, operations), static_cast<uint8_t>(row_index)};
   }
 
   void UpdateRow() {
@@ -229,10 +232,24 @@ class NodeBenchmark {
     AppendFixed(last_lsn_ + 1, value);
     while (value.size() < options_.update_bytes) value += static_cast<char>(random_());
     std::string operations;
-    AppendSpliceCell(operations, GetRowIndex(last_lsn_ + 1), kValueOffset, value.size(), value);
+    const size_t row_index = random_() % options_.rows_per_page;
+    AppendSpliceCell(operations, row_index, kValueOffset, value.size(), value);
     record_bytes_ = RedoIndex::GetRecordBytes({.operations = operations});
     const bool is_hot = std::bernoulli_distribution(options_.hot_share)(random_);
-    AddRecord(random_() % (is_hot ? pages_.size() / kHotPageDivisor : pages_.size()), operations);
+    AddRecord(random_() % (is_hot ? pages_.size() / kHotPageDivisor : pages_.size()), row_index, operations);
+  }
+
+  void AppendRow() {
+    const size_t row_index = (pages_.back().row_index + size_t{1}) % options_.rows_per_page;
+    std::string operations;
+    if (row_index == 0) {
+      pages_.emplace_back();
+      AppendInitialize(operations);
+    }
+    const std::string row = CreateRow(row_index);
+    AppendInsertCells(operations, row_index, std::vector<std::string_view>{row});
+    record_bytes_ = RedoIndex::GetRecordBytes({.operations = operations});
+    AddRecord(pages_.size() - 1, row_index, operations);
   }
 
   void AppendChunks() {
@@ -264,7 +281,7 @@ class NodeBenchmark {
     for (size_t index = 0; index < count; ++index) {
       const size_t number = random_() % pages_.size();
       expected_pages.push_back(pages_[number]);
-      keys[index] = static_cast<char>(GetRowIndex(pages_[number].lsn));
+      keys[index] = static_cast<char>(pages_[number].row_index);
       reads.push_back({GetPageId(number).segment, GetPageId(number).index, CellQuery{{&keys[index], 1}}});
     }
     std::string results;
@@ -362,20 +379,25 @@ void MeasureRestart(Environment& environment, const BenchmarkOptions& options) {
   const absl::StatusOr<pb::Manifest> manifest = ReadManifest(environment.GetDisk());
   CheckStatus(manifest.status());
   CopyStore& store = *new CopyStore(environment, storage_options, *manifest);
-  CheckStatus(store.Recover(/*known_position=*/0));
+  auto& loops = *new std::vector<EventLoop*>();
+  while (loops.size() < options.load_thread_count) loops.push_back(&environment.CreateEventLoop("load"));
+  CheckStatus(store.Recover(/*known_position=*/0, loops));
   store.Start();
   const TimePoint recovery_time = GetTime();
-  StartLoadingDeltas(store, 1h);
+  StartLoadingDeltas(store, loops, 1h);
   size_t page_count = 0;
   for (const auto& [segment, copy] : store.GetCopies()) {
     HEXAD_CHECK(copy->IsUsable() && copy->HasLoadedDeltas(), "the copy of segment {} was not loaded", segment);
     page_count += copy->pages.GetPageLimit();
   }
-  HEXAD_CHECK(page_count == options.page_count, "{} pages were loaded, expected {}", page_count, options.page_count);
-  fmt::print("restart: pages={} wal_mb={:.0f} recovery_s={:.2f} redo_memory_mb={:.0f} delta_load_s={:.2f}\n",
-             page_count, static_cast<double>(store.GetWal().GetFileBytes()) / kMegabyte,
-             (recovery_time - start_time) / 1.0s, static_cast<double>(store.GetIndexedBytes()) / kMegabyte,
-             (GetTime() - recovery_time) / 1.0s);
+  HEXAD_CHECK(page_count >= options.page_count, "{} pages were loaded, expected at least {}", page_count,
+              options.page_count);
+  fmt::print(
+      "restart: pages={} wal_mb={:.0f} recovery_s={:.2f} redo_memory_mb={:.0f} delta_file_mb={:.0f} "
+      "delta_load_s={:.2f}\n",
+      page_count, static_cast<double>(store.GetWal().GetFileBytes()) / kMegabyte, (recovery_time - start_time) / 1.0s,
+      static_cast<double>(store.GetIndexedBytes()) / kMegabyte,
+      static_cast<double>(store.GetDeltaFileBytes()) / kMegabyte, (GetTime() - recovery_time) / 1.0s);
   std::fflush(stdout);
 }
 
@@ -413,11 +435,14 @@ int RunCommand(int argc, char** argv) {
       ->check(CLI::Range(sizeof(Lsn), kRowBytes - kValueOffset));
   app.add_option("--hot-share", options.hot_share, "The share of the updates that go to a thousandth of the pages")
       ->check(CLI::Range(0., 1.));
+  app.add_flag("--append-only", options.is_append_only, "Each record adds a row to the last page, and updates none");
   app.add_flag("--deltas,!--no-deltas", options.uses_deltas, "Whether the node may write delta files");
   app.add_option("--cache", options.cache_mebibytes, "The node's page cache, in MiB");
   app.add_option("--duration", options.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--report", options.report_seconds, "Seconds for each line")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.should_restart, "Crash after the load, and measure the start that follows");
+  app.add_option("--load-threads", options.load_thread_count, "For that start. A node uses half of its cores, up to 8")
+      ->check(CLI::Range(1, 64));
   app.add_flag("--restarted", options.is_restarted)->group("");
   CLI11_PARSE(app, argc, argv);
 

@@ -32,8 +32,13 @@ absl::Status MakeRefusal(fmt::format_string<Arguments...> format, Arguments&&...
 // One start of a node. Every check that could refuse an intact directory precedes the registration.
 class Startup {
  public:
-  Startup(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options)
-      : environment_(environment), disk_(environment.GetDisk()), cluster_store_(cluster_store), options_(options) {}
+  Startup(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options,
+          std::span<EventLoop* const> load_loops)
+      : environment_(environment),
+        disk_(environment.GetDisk()),
+        cluster_store_(cluster_store),
+        options_(options),
+        load_loops_(load_loops) {}
 
   absl::StatusOr<RegisteredStore> Run() {
     HEXAD_RETURN_IF_ERROR(ReadDirectory());
@@ -195,7 +200,7 @@ class Startup {
     if (manifest_->is_salvage_requested()) PrepareSalvage(view);
     auto store = std::make_unique<CopyStore>(environment_, options_, *manifest_);
     const WalPosition marker_position = store->GetRunMarker().GetMinWalPosition(manifest_->incarnation());
-    const absl::Status status = store->Recover(std::max(known_position, marker_position));
+    const absl::Status status = store->Recover(std::max(known_position, marker_position), load_loops_);
     const WalPosition wal_end = store->GetWal().GetDurablePosition();
     is_only_behind_marker_ =
         wal_end >= std::max(known_position, manifest_->wal_position()) && wal_end < marker_position;
@@ -319,6 +324,7 @@ class Startup {
   Disk& disk_;
   metadata::ClusterStore& cluster_store_;
   const StorageOptions& options_;
+  const std::span<EventLoop* const> load_loops_;
   absl::StatusOr<pb::Manifest> manifest_;
   // The directory has no files of a store, except perhaps retired ones.
   bool is_empty_ = false;
@@ -331,8 +337,9 @@ class Startup {
 }  // namespace
 
 absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, metadata::ClusterStore& cluster_store,
-                                                   const StorageOptions& options) {
-  absl::StatusOr<RegisteredStore> result = Startup(environment, cluster_store, options).Run();
+                                                   const StorageOptions& options,
+                                                   std::span<EventLoop* const> load_loops) {
+  absl::StatusOr<RegisteredStore> result = Startup(environment, cluster_store, options, load_loops).Run();
   if (!absl::IsFailedPrecondition(result.status())) return result;
   RecordProbe("storage.start_refused");
   return MakeRefusal("refusing to start, because {}", GetMessage(result.status()));

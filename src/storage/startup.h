@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "metadata/cluster_store.h"
 #include "storage/copy/copy_store.h"
@@ -22,7 +23,9 @@ struct RegisteredStore {
 // if the name is in use or removed, the directory is not this node's or has a newer format, etcd is older than the
 // directory, or a damaged directory's copies cannot be rebuilt. Suspends for as long as etcd is unavailable or the disk
 // is too full to start, and until the process restarts if etcd has lost the directory's volume (WaitForRebuild).
+// `load_loops` is for CopyStore::Recover.
 absl::StatusOr<RegisteredStore> RecoverAndRegister(Environment& environment, metadata::ClusterStore& cluster_store,
-                                                   const StorageOptions& options);
+                                                   const StorageOptions& options,
+                                                   std::span<EventLoop* const> load_loops);
 
 }  // namespace hexad::storage

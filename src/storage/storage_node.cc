@@ -38,13 +38,14 @@ std::vector<EventLoop*> CreateTransferLoops(Environment& environment, size_t loo
 class StorageNode::Components {
  public:
   Components(Environment& environment, metadata::ClusterStore& cluster_store, const StorageOptions& options,
-             std::unique_ptr<CopyStore> store, std::function<bool()> is_memory_low)
+             std::unique_ptr<CopyStore> store, std::vector<EventLoop*> transfer_loops,
+             std::function<bool()> is_memory_low)
       : environment_(environment),
         options_(options),
         store_(std::move(store)),
         run_(cluster_store, *store_),
         background_loop_(environment.CreateEventLoop("materializer")),
-        transfer_loops_(CreateTransferLoops(environment, options.transfer_loop_count)),
+        transfer_loops_(std::move(transfer_loops)),
         peers_(environment.GetNetwork(), transfer_loops_),
         page_throttle_(*store_, options, options.loaded_transfer_bytes_per_second),
         indexer_(*store_, options),
@@ -70,7 +71,7 @@ class StorageNode::Components {
     memberships_.Start(view, run_.RegisterRun());
     run_.StartMarker();
     indexer_.Start();
-    StartLoadingDeltas(*store_, options_.delta_load_timeout);
+    StartLoadingDeltas(*store_, transfer_loops_, options_.delta_load_timeout);
     materializer_.Start();
     delta_writer_.Start();
     gossip_.Start();
@@ -197,9 +198,11 @@ absl::Status StorageNode::Start() {
   if (const absl::StatusOr<DiskSpace> space = environment_.GetDisk().GetSpace(); space.ok()) {
     options_.max_page_file_bytes = ComputeMaxPageFileBytes(options_, space->capacity_bytes);
   }
-  HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered, RecoverAndRegister(environment_, cluster_store_, options_));
-  components_ =
-      std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store), is_memory_low_);
+  std::vector<EventLoop*> transfer_loops = CreateTransferLoops(environment_, options_.transfer_loop_count);
+  HEXAD_ASSIGN_OR_RETURN(RegisteredStore registered,
+                         RecoverAndRegister(environment_, cluster_store_, options_, transfer_loops));
+  components_ = std::make_unique<Components>(environment_, cluster_store_, options_, std::move(registered.store),
+                                             std::move(transfer_loops), is_memory_low_);
   return components_->Start(registered.view, extension_);
 }
 

@@ -17,9 +17,9 @@ CopyStore::CopyStore(Environment& environment, const StorageOptions& options, pb
       chunk_log_(*this, wal_, epochs_, indexer_),
       manifests_(std::move(manifest), *this, wal_, file_remover_, epochs_, indexer_, chunk_log_) {}
 
-absl::Status CopyStore::Replay(WalPosition known_position) {
+absl::Status CopyStore::Replay(WalPosition known_position, std::span<EventLoop* const> load_loops) {
   const pb::Manifest& manifest = manifests_.GetManifest();
-  manifests_.LoadCopies();
+  manifests_.LoadCopies(load_loops);
   const auto replay_entry = [this](const WalEntry& entry) { return ReplayEntry(entry); };
   if (manifest.is_salvage_requested()) {
     return wal_.Replay(manifest.first_wal_file(), /*known_position=*/0, replay_entry,
@@ -29,8 +29,8 @@ absl::Status CopyStore::Replay(WalPosition known_position) {
                      manifests_.GetUnneededWal());
 }
 
-absl::Status CopyStore::Recover(WalPosition known_position) {
-  HEXAD_RETURN_IF_ERROR(Replay(known_position));
+absl::Status CopyStore::Recover(WalPosition known_position, std::span<EventLoop* const> load_loops) {
+  HEXAD_RETURN_IF_ERROR(Replay(known_position, load_loops));
   if (wal_.HasDamagedTail()) HEXAD_RETURN_IF_ERROR(manifests_.SaveDamagedTail());
   wal_.FinishRecovery();
   // Only now is it known that the manifest is not an old one.

@@ -16,9 +16,10 @@ class CopyStore : public CopySet {
 
   // Loads the manifest's copies and replays the WAL. Returns DataLoss if the WAL is damaged or ends below
   // `known_position`, and FailedPrecondition if it has an unknown format. Changes no file. Suspends.
-  absl::Status Replay(WalPosition known_position);
+  // `load_loops` is for ManifestStore::LoadCopies.
+  absl::Status Replay(WalPosition known_position, std::span<EventLoop* const> load_loops = {});
   // Calls Replay and, if that succeeds, prepares the files for Start. Suspends.
-  absl::Status Recover(WalPosition known_position);
+  absl::Status Recover(WalPosition known_position, std::span<EventLoop* const> load_loops = {});
   // Starts the WAL. Until then, only const methods may be called. Suspends.
   void Start();
   // Suspends until `run_id` is durable in the WAL.

@@ -54,9 +54,11 @@ ManifestStore::ManifestStore(pb::Manifest manifest, CopySet& copies, Wal& wal, F
   MergeStoredMetadata(pb::StoredMetadata(manifest_.stored_metadata()));
 }
 
-void ManifestStore::LoadCopies() {
-  RunConcurrently(manifest_.copies_size(), kConcurrentCopyLoadCount,
-                  [&](size_t index) { LoadCopy(manifest_.copies(static_cast<int>(index))); });
+void ManifestStore::LoadCopies(std::span<EventLoop* const> loops) {
+  RunConcurrently(manifest_.copies_size(), std::max(kConcurrentCopyLoadCount, 2 * loops.size()), [&](size_t index) {
+    LoadCopy(manifest_.copies(static_cast<int>(index)),
+             loops.empty() ? *EventLoop::GetCurrent() : *loops[index % loops.size()]);
+  });
   RunConcurrently(manifest_.pinned_pages_size(), kConcurrentCopyLoadCount * kConcurrentIndexReadCount,
                   [&](size_t index) { LoadPinnedPages(manifest_.pinned_pages(static_cast<int>(index))); });
   for (const pb::CopyRecord& record : manifest_.removed_copies()) {
@@ -114,21 +116,27 @@ absl::Status ManifestStore::RemoveUnusedPageFiles() {
   return absl::OkStatus();
 }
 
-void ManifestStore::LoadCopy(const pb::CopyRecord& record) {
+void ManifestStore::LoadCopy(const pb::CopyRecord& record, EventLoop& loop) {
   SegmentCopy& copy = *copies_.InsertCopy(record);
-  // Nothing is installed before every index has been read, as installing makes older files obsolete.
-  std::vector<PageFile> files(record.page_files_size());
-  RunConcurrently(files.size(), kConcurrentIndexReadCount, [&](size_t index) {
-    if (!copy.IsUsable()) return;
-    auto file = LoadPageFile(copies_.GetOpenFiles(), copy.id, record.page_files(static_cast<int>(index)));
-    if (file.ok()) {
-      files[index] = *std::move(file);
-    } else if (copy.IsUsable()) {
-      copies_.FailUnreadableCopy(copy, GetMessage(file.status()));
-    }
-  });
-  if (!copy.IsUsable()) return copies_.RetainFiles(record, manifest_.first_wal_file());
-  for (const PageFile& file : files) copy.pages.InstallFile(file, copies_.GetObsoleteFiles());
+  absl::Status status;
+  std::vector<ObsoleteFile> obsolete_files;
+  // Until LoadCopies returns, the main loop does not use the copy.
+  const auto load_files = [&] {
+    // Nothing is installed before every index has been read, as installing makes older files obsolete.
+    std::vector<PageFile> files(record.page_files_size());
+    RunConcurrently(files.size(), kConcurrentIndexReadCount, [&](size_t index) {
+      if (!status.ok()) return;
+      auto file = LoadPageFile(copies_.GetOpenFiles(), copy.id, record.page_files(static_cast<int>(index)));
+      status.Update(file.status());
+      if (file.ok()) files[index] = *std::move(file);
+    });
+    if (!status.ok()) return;
+    for (const PageFile& file : files) copy.pages.InstallFile(file, obsolete_files);
+  };
+  if (copy.IsUsable() && !record.page_files().empty()) RunOnLoop(loop, load_files);
+  if (!status.ok()) copies_.FailUnreadableCopy(copy, GetMessage(status));
+  if (!copy.IsUsable()) copies_.RetainFiles(record, manifest_.first_wal_file());
+  std::ranges::move(obsolete_files, std::back_inserter(copies_.GetObsoleteFiles()));
 }
 
 void ManifestStore::LoadPinnedPages(const pb::PinnedPagesRecord& record) {

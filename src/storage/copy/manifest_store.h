@@ -22,8 +22,8 @@ class ManifestStore {
 
   // The last one saved, or being saved.
   [[nodiscard]] const pb::Manifest& GetManifest() const { return manifest_; }
-  // Inserts the manifest's copies with their page files. Suspends.
-  void LoadCopies();
+  // Inserts the manifest's copies with their page files, whose indexes it reads on `loops`, if there are any. Suspends.
+  void LoadCopies(std::span<EventLoop* const> loops);
   // Removes the page files and delta files that the manifest does not list. Suspends.
   absl::Status RemoveUnusedPageFiles();
   // For the next manifest. Returns false, and does nothing, unless `position` is newer.
@@ -89,7 +89,7 @@ class ManifestStore {
   void DiscardPageFile(const SegmentCopy& copy, const PageFile& file);
   // Saves the manifest, and then raises the page bases and the chains' bases of `copies` to what it records.
   void SaveBases(std::span<SegmentCopy* const> copies);
-  void LoadCopy(const pb::CopyRecord& record);
+  void LoadCopy(const pb::CopyRecord& record, EventLoop& loop);
   // Skips the files that cannot be read.
   void LoadPinnedPages(const pb::PinnedPagesRecord& record);
   void DescribePinnedPages();

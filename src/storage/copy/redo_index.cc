@@ -133,14 +133,14 @@ PageRecords RedoSnapshot::GroupByPage(Lsn after, RedoAddress end, absl::Function
 
 size_t RedoIndex::GetRecordBytes(const RedoRecord& record) { return CountUnits(record.operations.size()) * kUnitBytes; }
 
-void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool) {
+void RedoIndex::AddRecords(std::span<const RedoRecord> records, BlockAllocator allocate_block) {
   for (const RedoRecord& record : records) {
     if (record.page.index >= last_records_.size()) last_records_.resize(record.page.index + size_t{1});
     PrefetchLine(&last_records_[record.page.index]);
   }
   for (const RedoRecord& record : records) {
     const RedoAddress unit_count = CountUnits(record.operations.size());
-    if (end_ + unit_count + CountUnits(0) > GetBlockAddress(snapshot_.blocks_->size())) AddBlock(pool);
+    if (end_ + unit_count + CountUnits(0) > GetBlockAddress(snapshot_.blocks_->size())) AddBlock(allocate_block);
     const RedoAddress previous = std::exchange(last_records_[record.page.index], end_);
     const RedoSnapshot::Header header{record.lsn,
                                       record.page.index,
@@ -159,11 +159,11 @@ void RedoIndex::AddRecords(std::span<const RedoRecord> records, RedoBlockPool& p
   }
 }
 
-void RedoIndex::AddBlock(RedoBlockPool& pool) {
+void RedoIndex::AddBlock(BlockAllocator allocate_block) {
   auto blocks = std::make_shared<RedoSnapshot::Blocks>(*snapshot_.blocks_);
   if (!blocks->empty()) std::memset(snapshot_.GetPointer(end_), 0, kHeaderBytes);
   end_ = GetBlockAddress(blocks->size());
-  blocks->push_back(pool.AllocateBlock(/*is_first_block=*/blocks->empty()));
+  blocks->push_back(allocate_block(/*is_first_block=*/blocks->empty()));
   snapshot_.blocks_ = std::move(blocks);
 }
 

@@ -60,11 +60,18 @@ class RedoSnapshot {
 // are appended to large blocks, and each links to its page's previous one.
 class RedoIndex {
  public:
+  // As RedoBlockPool::AllocateBlock.
+  using BlockAllocator = absl::FunctionRef<std::shared_ptr<char[]>(bool is_first_block)>;
+
   // The memory that `record` takes.
   static size_t GetRecordBytes(const RedoRecord& record);
 
   // `records` are in LSN order, and follow those already added. `pool` must outlive the index and its snapshots.
-  void AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool);
+  void AddRecords(std::span<const RedoRecord> records, RedoBlockPool& pool) {
+    AddRecords(records, [&pool](bool is_first_block) { return pool.AllocateBlock(is_first_block); });
+  }
+  // The same with blocks from `allocate_block`. It releases none, so any loop may fill an index that no other uses.
+  void AddRecords(std::span<const RedoRecord> records, BlockAllocator allocate_block);
   void RemoveRecordsAbove(Lsn lsn);
   // Frees whole blocks, so some records at or below `lsn` may remain.
   void ReleaseRecordsUpTo(Lsn lsn);
@@ -84,7 +91,7 @@ class RedoIndex {
   [[nodiscard]] size_t GetChangedPageCount() const { return changed_page_count_; }
 
  private:
-  void AddBlock(RedoBlockPool& pool);
+  void AddBlock(BlockAllocator allocate_block);
   // The page's first checkpoint above `lsn`, or `address` if that is earlier.
   [[nodiscard]] RedoAddress SkipToCheckpoint(PageIndex page, Lsn lsn, RedoAddress address) const;
   // Keeps the checkpoints from `begin` on that precede `end`, and lowers their addresses by `shift`.
