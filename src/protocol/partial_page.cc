@@ -1,6 +1,9 @@
 #include "protocol/partial_page.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
+#include <string>
 
 #include "runtime/injected_bug.h"
 #include "runtime/processor.h"
@@ -8,9 +11,36 @@
 namespace hexad {
 namespace {
 
-// A partial page keeps its key's size plus 1 in Page::reserved, and the next two values in Page::checksum.
+// A page with one key keeps that key's size plus 1 in Page::reserved, and the next two values in Page::checksum.
 size_t GetKeyIndex(const Page& page) { return page.checksum & 0xffff; }
 size_t GetHiddenCellCount(const Page& page) { return page.checksum >> 16; }
+
+// Starts the spanning cell of a page with two keys, which is in the first hidden slot. The keys follow, in order.
+struct KeyDirectory {
+  struct Entry {
+    uint16_t preceding_hidden_count = 0;
+    uint16_t key_bytes = 0;
+  };
+
+  // No keyed cell starts with these bytes.
+  uint16_t marker = 0xffff;
+  std::array<Entry, 2> entries;
+};
+
+// A copy of what a page with one key has of that key.
+struct KnownKey {
+  explicit KnownKey(const Page& page)
+      : key(GetPartialKey(page)),
+        cell(GetPartialPosition(page).is_match ? GetCell(page, GetKeyIndex(page)) : ""),
+        preceding_hidden_count(GetPartialPosition(page).index) {}
+
+  [[nodiscard]] size_t CountCells() const { return cell.empty() ? 0 : 1; }
+
+  std::string key;
+  // Empty if the key is absent.
+  std::string cell;
+  uint16_t preceding_hidden_count;
+};
 
 // The first slot that is not the key's.
 size_t GetHiddenSlotIndex(CellPosition position) { return position.is_match && position.index == 0 ? 1 : 0; }
@@ -90,15 +120,94 @@ std::string_view GetPartialKey(const Page& page) {
   return GetCell(page, GetHiddenSlotIndex(GetPartialPosition(page))).substr(0, page.reserved - 1);
 }
 
+absl::InlinedVector<PartialKey, 2> ListPartialKeys(const Page& page) {
+  if (IsOneKeyPage(page)) return {{GetPartialKey(page), GetPartialPosition(page)}};
+  size_t directory_index = 0;
+  while (IsKeyedCell(GetCell(page, directory_index))) ++directory_index;
+  const std::string_view cell = GetCell(page, directory_index);
+  KeyDirectory directory;
+  std::memcpy(&directory, cell.data(), sizeof directory);
+  absl::InlinedVector<PartialKey, 2> keys;
+  size_t key_offset = sizeof directory;
+  size_t present_count = 0;
+  for (const KeyDirectory::Entry& entry : directory.entries) {
+    const std::string_view key = cell.substr(key_offset, entry.key_bytes);
+    const auto index = static_cast<uint16_t>(entry.preceding_hidden_count + present_count);
+    const bool is_match =
+        index < GetCellCount(page) && IsKeyedCell(GetCell(page, index)) && GetCellKey(GetCell(page, index)) == key;
+    keys.push_back({key, {index, is_match}});
+    key_offset += entry.key_bytes;
+    present_count += is_match ? 1 : 0;
+  }
+  return keys;
+}
+
+std::optional<CellPosition> FindPartialKey(const Page& page, std::string_view key) {
+  if (IsOneKeyPage(page)) return GetPartialKey(page) == key ? std::optional(GetPartialPosition(page)) : std::nullopt;
+  for (const PartialKey& known : ListPartialKeys(page)) {
+    if (known.key == key) return known.position;
+  }
+  return std::nullopt;
+}
+
+bool AddPartialKey(const Page& other, Page& partial) {
+  if (!IsOneKeyPage(other) || !IsOneKeyPage(partial)) return false;
+  // Only the cell of the key of `partial` differs between the two, so this is 1 if `other` has that.
+  const size_t known_cell_count = GetCellCount(other) - GetHiddenCellCount(partial);
+  std::array<KnownKey, 2> keys = {KnownKey(partial), KnownKey(other)};
+  if (known_cell_count > 1 || keys[0].key == keys[1].key) return false;
+  const size_t hidden_count = GetHiddenCellCount(partial) - keys[1].CountCells();
+  const size_t cell_count = GetCellCount(partial);
+  const size_t heap_bytes = GetUsedBytes(partial) - cell_count * kSlotBytes;
+  if (keys[0].key < keys[1].key) {
+    keys[1].preceding_hidden_count -= known_cell_count;
+  } else {
+    keys[0].preceding_hidden_count -= keys[1].CountCells();
+    std::swap(keys[0], keys[1]);
+  }
+  const auto& [lower, upper] = keys;
+  const size_t known_bytes = lower.cell.size() + upper.cell.size();
+  if (hidden_count == 0 || lower.preceding_hidden_count > upper.preceding_hidden_count ||
+      upper.preceding_hidden_count > hidden_count ||
+      known_bytes + sizeof(KeyDirectory) + lower.key.size() + upper.key.size() > heap_bytes) {
+    return false;
+  }
+
+  partial.reserved = kTwoKeyMark;
+  partial.checksum = static_cast<uint32_t>(hidden_count) << 16;
+  std::fill_n(partial.payload.begin(), kSlotArrayOffset, 0);
+  InsertSlots(partial, 0, cell_count, heap_bytes);
+  KeyDirectory directory;
+  size_t directory_index = 0;
+  for (size_t rank = 0; rank < keys.size(); ++rank) {
+    const KnownKey& known = keys[rank];
+    directory.entries[rank] = {known.preceding_hidden_count, static_cast<uint16_t>(known.key.size())};
+    if (known.cell.empty()) continue;
+    FillCell(partial, known.preceding_hidden_count + rank * lower.CountCells(), known.cell);
+    directory_index += known.preceding_hidden_count == 0 ? 1 : 0;
+  }
+  char* const output = AllocateCell(partial, directory_index, heap_bytes - known_bytes);
+  std::memcpy(output, &directory, sizeof directory);
+  std::ranges::copy(upper.key, std::ranges::copy(lower.key, output + sizeof directory).out);
+  return true;
+}
+
 bool MergePartialPage(const Page& partial, Page& whole) {
-  const CellPosition position = GetPartialPosition(partial);
-  const CellPosition expected{position.index, GetCellCount(whole) > GetHiddenCellCount(partial)};
-  if (!IsWellFormedSlottedPage(whole) || FindKey(whole, GetPartialKey(partial)) != expected) return false;
+  if (!IsWellFormedSlottedPage(whole)) return false;
+  const auto keys = ListPartialKeys(partial);
   whole.lsn = partial.lsn;
   whole.version = partial.version;
   if (IsBugInjected("upgrade_drops_cell")) return true;
-  if (expected.is_match && !RemoveCells(whole, position.index, 1)) return false;
-  if (position.is_match) {
+  // The old cells leave first, since a new one may need the space of both.
+  size_t present_count = 0;
+  for (const auto& [key, position] : keys) {
+    const std::optional<CellPosition> old_position = FindKey(whole, key);
+    if (!old_position || old_position->index + present_count != position.index) return false;
+    if (old_position->is_match && !RemoveCells(whole, old_position->index, 1)) return false;
+    present_count += position.is_match ? 1 : 0;
+  }
+  for (const auto& [key, position] : keys) {
+    if (!position.is_match) continue;
     const std::string_view cell = GetCell(partial, position.index);
     if (!InsertSlots(whole, position.index, 1, cell.size())) return false;
     FillCell(whole, position.index, cell);

@@ -180,8 +180,8 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   if (!leaf || !IsPartialPage(leaf.GetPage())) return;
   if (!IsParentUnchanged(descent)) {
     descent.state = State::kFinished;
-  } else if (CoversKey(leaf.GetPage(), descent.key)) {
-    descent.hint.SetLeaf(leaf, GetPartialPosition(leaf.GetPage()));
+  } else if (const std::optional<CellPosition> position = FindPartialKey(leaf.GetPage(), descent.key)) {
+    descent.hint.SetLeaf(leaf, *position);
     FinishDescent(descent, leaf.GetPage());
   } else {
     descent.state = State::kMissing;

@@ -53,8 +53,9 @@ std::string_view BuildInnerCell(Arena& arena, std::string_view key, PageId child
 // its range into eight parts at a time and prefetches all their boundaries, which overlaps three misses in one.
 CellPosition SearchCells(const Page& node, std::string_view key) {
   if (IsPartialPage(node)) {
-    HEXAD_CHECK(GetPartialKey(node) == key, "a partial page was searched for another key");
-    return GetPartialPosition(node);
+    const std::optional<CellPosition> position = FindPartialKey(node, key);
+    HEXAD_CHECK(position.has_value(), "a partial page was searched for another key");
+    return *position;
   }
   size_t begin = 0;
   size_t end = GetCellCount(node);

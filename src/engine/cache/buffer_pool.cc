@@ -174,9 +174,14 @@ void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
   if (frame->is_partial) StartUpgrade(page_id, loop);
 }
 
-void BufferPool::StartRequestedUpgrade(PageId page_id, const LoadWaiters& waiters, LoopIndex loop) {
+void BufferPool::StartRequestedUpgrade(PageId page_id, std::unique_ptr<OwnedCellQuery> query,
+                                       const LoadWaiters& waiters, LoopIndex loop) {
   RecordProbe("engine.upgrade_follows_cell");
-  PrefetchPage(page_id, loop);
+  if (const Frame* const frame = FindFrameToUpgrade(page_id, std::nullopt, loop); frame == nullptr) {
+    StartPrefetch(page_id, std::nullopt, loop, Access::kNormal);
+  } else if (frame->is_partial) {
+    StartUpgrade(page_id, loop, std::move(query));
+  }
   bool has_started = false;
   UpdateLoad(page_id, [&](PageLoad& load) {
     has_started = !load.cell;
@@ -260,7 +265,7 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
   }
   const bool is_first_change = frame.commit_lsn.load(std::memory_order_relaxed) == Lsn();
   frame.commit_lsn.store(commit_lsn, std::memory_order_release);
-  if (is_first_change && frame.is_partial) {
+  if (is_first_change && IsOneKeyPage(*frame.page)) {
     frame.usage.store(0, std::memory_order_relaxed);
     states_[loop].committed_partial_frames.push_back(&frame);
   }
@@ -284,7 +289,7 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
 void BufferPool::FinishCommit(Lsn commit_lsn, LoopIndex loop) {
   std::vector<Frame*>& frames = states_[loop].committed_partial_frames;
   if (frames.empty()) return;
-  frames_.AddCommittedPartialFrames(frames, commit_lsn);
+  frames_.AddCommittedPartialFrames(frames, commit_lsn, loop);
   frames.clear();
 }
 
@@ -411,7 +416,8 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
   }
   lock.unlock();
   NotifyWaiters(load->waiters, has_timed_out);
-  if (load->needs_upgrade) StartRequestedUpgrade(page_id, load->upgrade_waiters, load->loop);
+  if (load->needs_upgrade)
+    StartRequestedUpgrade(page_id, std::move(load->upgrade_query), load->upgrade_waiters, load->loop);
   return !load->is_stale;
 }
 

@@ -2,7 +2,8 @@
 // time. On a replica it also applies the redo stream.
 //
 // On the writer, a miss for one key loads only that key's cell, as a partial page (protocol/partial_page.h). Such a
-// frame counts as missing for another key and for the page as a whole, which upgrades it in place. Only TryLatchShared,
+// frame counts as missing for another key and for the page as a whole, which upgrades it in place: with the cell of a
+// second key, or else with the whole page. Only TryLatchShared,
 // TryLatchExclusive and LatchLeafShared give a partial frame. A replica's redo moves hidden cells, so it discards a
 // partial frame instead of changing or upgrading it.
 #pragma once
@@ -162,7 +163,8 @@ class BufferPool {
   // If such a cell is still being read, it sets PageLoad::needs_upgrade instead.
   Frame* FindFrameToUpgrade(PageId page_id, const std::optional<CellQuery>& query, LoopIndex loop);
   // Follows the read of a cell with PageLoad::needs_upgrade.
-  void StartRequestedUpgrade(PageId page_id, const LoadWaiters& waiters, LoopIndex loop);
+  void StartRequestedUpgrade(PageId page_id, std::unique_ptr<OwnedCellQuery> query, const LoadWaiters& waiters,
+                             LoopIndex loop);
   void RecordCellRequest(LoopIndex loop, CellOutcome outcome);
   // Moves the cells that compact frames have for these pages into ordinary frames.
   void ExpandCells(std::span<const PageId> page_ids, const CallContext& context);
@@ -177,13 +179,19 @@ class BufferPool {
                                        const CallContext& context);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);
-  void StartUpgrade(PageId page_id, LoopIndex loop);
+  // With a `query`, it reads only that cell if the frame has one key.
+  void StartUpgrade(PageId page_id, LoopIndex loop, std::unique_ptr<OwnedCellQuery> query = nullptr);
   // Returns the page's frame, pinned, if it is partial and not already being upgraded, and otherwise null. Returns
   // nothing if the frame is latched exclusively. Never suspends.
-  std::optional<Frame*> TryBeginUpgrade(PageId page_id, LoopIndex loop);
+  std::optional<Frame*> TryBeginUpgrade(PageId page_id, LoopIndex loop,
+                                        const std::optional<CellQuery>& query = std::nullopt);
   absl::Status UpgradeFrame(PageId page_id, const CallContext& context);
-  // For a frame from TryBeginUpgrade. A prefetch tries a batched read first.
-  absl::Status CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch);
+  // These three are for a frame from TryBeginUpgrade. A prefetch tries a batched read first, of `query` if there is
+  // one.
+  absl::Status CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch,
+                               const std::optional<CellQuery>& query = std::nullopt);
+  bool TryAddKey(Frame& frame, PageId page_id, const Page& cell_page);
+  void EndUpgrade(Frame& frame, PageId page_id, bool has_timed_out);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
   // Calls `update` on the load of `page_id` under the page's lock, if that is in progress.
   template <typename Update>

@@ -57,11 +57,16 @@ void BufferPool::LoadLeaf(PageId page_id, const CellQuery& query, const CallCont
 }
 
 void BufferPool::PrefetchLeaf(PageId page_id, const CellQuery& query, LoopIndex loop) {
-  Frame* const frame = FindFrameToUpgrade(page_id, query, loop);
+  Frame* frame = FindFrame(page_id);
+  // An upgrade in progress is not followed by another for a key that the frame has.
+  if (frame != nullptr && (frame->is_loading || LacksKey(*frame, page_id, query.key, loop))) {
+    frame = FindFrameToUpgrade(page_id, query, loop);
+  }
   if (frame == nullptr) return StartPrefetch(page_id, query, loop, Access::kNormal);
   if (!LacksKey(*frame, page_id, query.key, loop) || frame->load != nullptr) return;
   RecordCellRequest(loop, CellOutcome::kUpgrade);
-  StartUpgrade(page_id, loop);
+  StartUpgrade(page_id, loop,
+               snapshots_.IsWriter() && ShouldReadCell(page_id) ? std::make_unique<OwnedCellQuery>(query) : nullptr);
 }
 
 std::shared_ptr<const Page> BufferPool::TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
@@ -105,23 +110,27 @@ void BufferPool::DiscardReplicaCell(PageId page_id) {
   frame->is_partial && !snapshots_.IsWriter() ? frames_.FreeFrame(*frame) : frame->UnlatchExclusive();
 }
 
-void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop) {
+void BufferPool::StartUpgrade(PageId page_id, LoopIndex loop, std::unique_ptr<OwnedCellQuery> query) {
   if (!snapshots_.IsWriter()) {
     DiscardReplicaCell(page_id);
     return StartPrefetch(page_id, std::nullopt, loop, Access::kNormal);
   }
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
-  Frame* const frame = TryBeginUpgrade(page_id, loop).value_or(nullptr);
+  const auto cell_query = query == nullptr ? std::nullopt : std::optional(CellQuery{query->key, query->may_insert});
+  Frame* const frame = TryBeginUpgrade(page_id, loop, cell_query).value_or(nullptr);
   if (frame == nullptr) return;
   prefetch_count_.Add(loop, 1);
-  Spawn([this, frame, page_id, loop] {
+  Spawn([this, frame, page_id, loop, cell_query, query = std::move(query)] {
+    const bool reads_cell = !IsBugInjected("upgrade_without_pin") && frame->load.load()->key_hash;
     // Whoever needs the page repeats the read and reports its error.
-    CompleteUpgrade(frame, page_id, {.loop = loop}, /*is_prefetch=*/true).IgnoreError();
+    CompleteUpgrade(frame, page_id, {.loop = loop}, /*is_prefetch=*/true, reads_cell ? cell_query : std::nullopt)
+        .IgnoreError();
     prefetch_count_.Add(loop, -1);
   });
 }
 
-std::optional<Frame*> BufferPool::TryBeginUpgrade(PageId page_id, LoopIndex loop) {
+std::optional<Frame*> BufferPool::TryBeginUpgrade(PageId page_id, LoopIndex loop,
+                                                  const std::optional<CellQuery>& query) {
   Frame* const frame = FindFrame(page_id);
   if (frame == nullptr || !frame->is_partial) return nullptr;
   const SharedLatch latch = TryLatchShared(*frame, page_id, loop);
@@ -129,10 +138,9 @@ std::optional<Frame*> BufferPool::TryBeginUpgrade(PageId page_id, LoopIndex loop
   if (IsBugInjected("upgrade_without_pin")) return frame;
   const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   if (!frame->is_partial || frame->load != nullptr) return nullptr;
-  frame->load = new PageLoad(loop, Access::kNormal);
+  frame->load = new PageLoad(loop, Access::kNormal, IsOneKeyPage(latch.GetPage()) ? HashQueryKey(query) : std::nullopt);
   ++frame->pin_count;
   states_[loop].load_count.Add(1);
-  states_[loop].upgrade_count.Add(1);
   return frame;
 }
 
@@ -144,10 +152,20 @@ absl::Status BufferPool::UpgradeFrame(PageId page_id, const CallContext& context
   }
 }
 
-absl::Status BufferPool::CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch) {
-  RecordProbe("engine.frame_upgraded");
+absl::Status BufferPool::CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch,
+                                         const std::optional<CellQuery>& query) {
   absl::Status status;
-  std::shared_ptr<Page> whole = is_prefetch ? TryReadInBatch(page_id, std::nullopt, context) : nullptr;
+  if (query) states_[context.loop].cell_read_count.Add(1);
+  std::shared_ptr<Page> whole = is_prefetch ? TryReadInBatch(page_id, query, context) : nullptr;
+  if (whole != nullptr && IsPartialPage(*whole)) {
+    if (TryAddKey(*frame, page_id, *whole)) {
+      EndUpgrade(*frame, page_id, /*has_timed_out=*/false);
+      return status;
+    }
+    whole = TryReadInBatch(page_id, std::nullopt, context);
+  }
+  RecordProbe("engine.frame_upgraded");
+  states_[context.loop].upgrade_count.Add(1);
   if (whole == nullptr) {
     whole = std::make_shared_for_overwrite<Page>();
     status = ReadLatestPage(page_id, *whole, context);
@@ -173,13 +191,29 @@ absl::Status BufferPool::CompleteUpgrade(Frame* frame, PageId page_id, const Cal
     ObserveFrame(volume_, FrameEvent::kUpgraded, page_id, *frame->page);
     frame->UnlatchExclusive();
   }
-  if (IsBugInjected("upgrade_without_pin")) return status;
-  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
-  const std::unique_ptr<PageLoad> load(frame->load.exchange(nullptr));
-  lock.unlock();
-  --frame->pin_count;
-  NotifyWaiters(load->waiters, absl::IsDeadlineExceeded(status));
+  if (!IsBugInjected("upgrade_without_pin")) EndUpgrade(*frame, page_id, absl::IsDeadlineExceeded(status));
   return status;
+}
+
+bool BufferPool::TryAddKey(Frame& frame, PageId page_id, const Page& cell_page) {
+  for (FiberBackoff backoff; !TryLatchExclusive(frame, page_id);) backoff.Wait();
+  const bool is_added = cell_page.lsn <= frame.page->lsn && AddPartialKey(cell_page, *frame.page);
+  if (is_added) {
+    RecordProbe("engine.second_key_added");
+    frame.ExpectChange();
+    ObserveFrame(volume_, FrameEvent::kPartialFrameChanged, page_id, *frame.page);
+  }
+  frame.UnlatchExclusive();
+  return is_added;
+}
+
+void BufferPool::EndUpgrade(Frame& frame, PageId page_id, bool has_timed_out) {
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  const std::unique_ptr<PageLoad> load(frame.load.exchange(nullptr));
+  lock.unlock();
+  --frame.pin_count;
+  NotifyWaiters(load->waiters, has_timed_out);
+  if (load->needs_upgrade) StartRequestedUpgrade(page_id, nullptr, load->upgrade_waiters, load->loop);
 }
 
 }  // namespace hexad::engine

@@ -36,9 +36,10 @@ void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid) {
     const LoadWaiters waiters = std::exchange(load.waiters, {});
     const LoadWaiters upgrade_waiters = std::exchange(load.upgrade_waiters, {});
     const bool needs_upgrade = load.needs_upgrade;
+    std::unique_ptr<OwnedCellQuery> upgrade_query = std::move(load.upgrade_query);
     lock.unlock();
     NotifyWaiters(waiters);
-    if (needs_upgrade) StartRequestedUpgrade(page_id, upgrade_waiters, loop);
+    if (needs_upgrade) StartRequestedUpgrade(page_id, std::move(upgrade_query), upgrade_waiters, loop);
     if (is_awaited) return;
     // A lookahead continues from what the cache has.
     Frame* const frame = frames_.TryAllocateFrame(loop);
@@ -69,14 +70,18 @@ void BufferPool::RecordCellRequest(LoopIndex loop, CellOutcome outcome) {
 
 Frame* BufferPool::FindFrameToUpgrade(PageId page_id, const std::optional<CellQuery>& query, LoopIndex loop) {
   Frame* const found = FindFrame(page_id);
-  if (found == nullptr || !found->is_loading || !snapshots_.IsWriter()) return found;
+  if (found == nullptr || found->load == nullptr || !snapshots_.IsWriter()) return found;
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   PageLoad* const load = found->GetPageId() == page_id ? found->load.load() : nullptr;
   if (load == nullptr) return found;
   if (!load->cell) {
-    const bool has_other_key = load->key_hash && load->key_hash != HashQueryKey(query);
-    if (has_other_key && !std::exchange(load->needs_upgrade, true) && query)
+    if (!load->key_hash || load->key_hash == HashQueryKey(query)) return found;
+    if (!std::exchange(load->needs_upgrade, true) && query) {
       RecordCellRequest(loop, CellOutcome::kUpgrade);
+      if (ShouldReadCell(page_id)) load->upgrade_query = std::make_unique<OwnedCellQuery>(*query);
+    } else if (load->upgrade_query != nullptr && (!query || query->key != load->upgrade_query->key)) {
+      load->upgrade_query = nullptr;
+    }
     return found;
   }
   const bool needs_upgrade = !query || load->cell->GetKey() != query->key;

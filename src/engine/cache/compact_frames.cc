@@ -78,6 +78,7 @@ void CompactFrames::FreeFrame(Frame& frame) {
 }
 
 bool CompactFrames::TryCompactFrame(Frame& frame, LoopIndex loop) {
+  if (!IsOneKeyPage(*frame.page)) return false;
   auto load = std::make_unique<PageLoad>(loop, Access::kNormal, std::nullopt, frame.awaits_change.load());
   Frame* const compact = load->cell.emplace(*frame.page).IsValid() ? TryAllocateFrame(loop) : nullptr;
   if (compact == nullptr) return false;

@@ -38,8 +38,8 @@ class CompactFrames {
   void FreeFrame(Frame& frame, LoopIndex loop);
   void FreeFrame(Frame& frame);
 
-  // Puts a compact frame in the place of `frame`, which is latched exclusively and partial. If a commit has changed
-  // that, it leaves by itself once the commit is durable, and otherwise after a few seconds.
+  // Puts a compact frame in the place of `frame`, which is latched exclusively, if that has one key. If a commit
+  // has changed that, it leaves by itself once the commit is durable, and otherwise after a few seconds.
   bool TryCompactFrame(Frame& frame, LoopIndex loop);
   // Removes the page's frame if that is compact, and has a cell that no commit has changed.
   void DiscardCell(PageId page_id, LoopIndex loop);

@@ -12,6 +12,7 @@
 
 #include "engine/cache/layout.h"
 #include "engine/cache/per_loop.h"
+#include "protocol/partial_page.h"
 #include "runtime/processor.h"
 
 namespace hexad::engine {
@@ -72,7 +73,7 @@ struct alignas(kCacheLineBytes) Frame {
 
   static constexpr uint8_t kLeafUsage = 1;
   static constexpr uint8_t kInnerUsage = 3;
-  // For a whole page while `awaits_change` is set.
+  // For a whole page or two keys, while `awaits_change` is set.
   static constexpr uint8_t kAwaitedUsage = 3;
 
   [[nodiscard]] PageId GetPageId() const { return std::bit_cast<PageId>(page_id.load()); }
@@ -112,7 +113,7 @@ struct alignas(kCacheLineBytes) Frame {
   // The caller holds the latch exclusively.
   void ExpectChange() {
     awaits_change.store(true, std::memory_order_relaxed);
-    if (!is_partial) RaiseUsage(kAwaitedUsage);
+    if (!IsOneKeyPage(*page)) RaiseUsage(kAwaitedUsage);
   }
 
   void RaiseUsage(uint8_t minimum) {

@@ -23,6 +23,9 @@ constexpr size_t kFramesPerPrefault = 256;
 
 // Partial frames that await durability are compacted once they are over this fraction of the frames.
 constexpr size_t kUndurableShareDivisor = 16;
+// The frames that this frees stay with their loops, up to this many for each, and this fraction of all.
+constexpr size_t kMaxLoopFrameCount = 64;
+constexpr size_t kLoopShareDivisor = 16;
 constexpr size_t kMaxCompactFrameCount = size_t{1} << 19;
 
 size_t CountCompactFrames(size_t frame_count) {
@@ -35,6 +38,7 @@ FramePool::FramePool(Environment& environment, size_t frame_count, SnapshotManag
     : frame_count_(frame_count),
       batch_frame_count_(std::clamp<size_t>(frame_count / 1024, 1, 32)),
       snapshots_(snapshots),
+      loops_(loops),
       frames_(frame_count + CountCompactFrames(frame_count)),
       pages_(frame_count + 1),
       table_(frames_, pages_, frame_count, frame_count + CountCompactFrames(frame_count)),
@@ -91,7 +95,18 @@ void FramePool::AddScannedFrame(Frame& frame) {
   scanned_frames_.push_back(&frame);
 }
 
-void FramePool::AddCommittedPartialFrames(std::span<Frame* const> frames, Lsn commit_lsn) {
+void FramePool::AddCommittedPartialFrames(std::vector<Frame*>& frames, Lsn commit_lsn, LoopIndex loop) {
+  if (IsFull() && CountUndurablePartialFrames() >= frame_count_ / kUndurableShareDivisor) {
+    // They are still in this core's cache, and stay there for the loop's next transaction.
+    std::vector<Frame*>& free_frames = loop_frames_[loop];
+    const size_t max_free_count = std::min(kMaxLoopFrameCount, frame_count_ / kLoopShareDivisor / loops_.GetCount());
+    std::erase_if(frames, [&](Frame* frame) {
+      if (free_frames.size() >= max_free_count || !TryCompactPage(*frame, loop)) return false;
+      free_frames.push_back(frame);
+      return true;
+    });
+    if (frames.empty()) return;
+  }
   const Lsn durable_lsn = snapshots_.GetLoadLsn();
   const std::scoped_lock lock(lock_);
   ForgetDurableCommits(durable_lsn);

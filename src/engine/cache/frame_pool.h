@@ -42,8 +42,9 @@ class FramePool {
   // The caller holds the frame's latch exclusively. Its page, if any, leaves the cache.
   void FreeFrame(Frame& frame);
   void AddScannedFrame(Frame& frame);
-  // The frames' keys have been changed by the commit that ends at `commit_lsn`. The caller need not hold their latches.
-  void AddCommittedPartialFrames(std::span<Frame* const> frames, Lsn commit_lsn);
+  // The frames' keys have been changed by the commit that ends at `commit_lsn`. The caller holds no latch. `frames` is
+  // left unspecified.
+  void AddCommittedPartialFrames(std::vector<Frame*>& frames, Lsn commit_lsn, LoopIndex loop);
   // About how many of those frames await durability.
   size_t CountUndurablePartialFrames();
   // Call with the frame latched exclusively, once it holds a new page.
@@ -78,6 +79,7 @@ class FramePool {
   // A loop takes this many frames at once, and keeps the rest for its next allocations.
   const size_t batch_frame_count_;
   SnapshotManager& snapshots_;
+  LoopRegistry& loops_;
   MappedArray<Frame> frames_;
   // One more than the frames, because an optimistic reader may read past the end of its page.
   MappedArray<Page> pages_;

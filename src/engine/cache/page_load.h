@@ -44,6 +44,13 @@ inline std::optional<size_t> HashQueryKey(const std::optional<CellQuery>& query)
   return query ? std::optional(std::hash<std::string_view>()(query->key)) : std::nullopt;
 }
 
+struct OwnedCellQuery {
+  explicit OwnedCellQuery(const CellQuery& query) : key(query.key), may_insert(query.may_insert) {}
+
+  std::string key;
+  bool may_insert;
+};
+
 // A read that fills or upgrades a frame. The loop that began it ends it. Other loops reach it through Frame::load,
 // under PageTable::LockPage.
 struct PageLoad {
@@ -63,6 +70,8 @@ struct PageLoad {
   bool needs_upgrade = false;
   // A replica has skipped records since the load began, or has received one for a partial page.
   bool is_stale = false;
+  // Set while that upgrade needs only this cell.
+  std::unique_ptr<OwnedCellQuery> upgrade_query;
   LoadWaiters waiters;
   // Those that came after `needs_upgrade` was set. They wait for the upgrade too.
   LoadWaiters upgrade_waiters;

@@ -15,8 +15,8 @@ namespace {
 constexpr absl::StatusCode kMismatch = absl::StatusCode::kDataLoss;
 
 // A linear search, so that it shares no defect with the storage node's and notices a cell that is out of order.
-absl::Status ComparePartialCell(const Page& actual, const Page& expected) {
-  const std::string_view key = GetPartialKey(actual);
+absl::Status ComparePartialCell(const Page& actual, const PartialKey& known, const Page& expected) {
+  const auto& [key, position] = known;
   CellPosition expected_position;
   for (size_t index = 0; index < GetCellCount(expected); ++index) {
     const std::string_view cell_key = GetCellKey(GetCell(expected, index));
@@ -26,7 +26,6 @@ absl::Status ComparePartialCell(const Page& actual, const Page& expected) {
     expected_position.index += cell_key < key ? 1 : 0;
     expected_position.is_match |= cell_key == key;
   }
-  const CellPosition position = GetPartialPosition(actual);
   if (position != expected_position) {
     return MakeError(kMismatch, "its key has index {} and is_match {}, expected {} and {}", position.index,
                      position.is_match, expected_position.index, expected_position.is_match);
@@ -102,7 +101,11 @@ absl::Status ComparePages(const Page& actual, const Page& expected) {
   if (get_engine_header(actual) != get_engine_header(expected))
     return MakeError(kMismatch, "its engine header differs");
   if (!IsWellFormedSlottedPage(actual)) return MakeError(kMismatch, "it is malformed");
-  if (IsPartialPage(actual)) return ComparePartialCell(actual, expected);
+  if (IsPartialPage(actual)) {
+    for (const PartialKey& known : ListPartialKeys(actual))
+      HEXAD_RETURN_IF_ERROR(ComparePartialCell(actual, known, expected));
+    return absl::OkStatus();
+  }
   // The heap of an upgraded page has another layout, so the payloads may differ.
   for (size_t index = 0; index < GetCellCount(actual); ++index) {
     if (GetCell(actual, index) != GetCell(expected, index)) return MakeError(kMismatch, "its cell {} differs", index);

@@ -164,6 +164,41 @@ TEST(PartialPageTest, TakesTheSameRedoAsTheWholePageAndMergesWithAnyVersion) {
   });
 }
 
+TEST(PartialPageTest, TakesSecondKeyFromAnyVersionAndRedoForBoth) {
+  uint64_t added_count = 0;
+  ForEachPartialPage([&](ModelPage& model, const std::string& key, Page& partial) {
+    std::vector<Page> versions = {model.page};
+    for (size_t count = model.random.DrawIndex(4); count > 0; --count) {
+      model.ChangeCell(key, &partial);
+      versions.push_back(model.page);
+    }
+    const std::array keys = {key, model.DrawKey()};
+    const std::optional<PageSummary> summary = SummarizePage(model.random.DrawElement(versions), keys[1]);
+    if (!summary) return;
+    Page other = CreateDirtyPage();
+    BuildPartialPage(*summary, keys[1], other);
+    if (!AddPartialKey(other, partial)) return model.ExpectPartialPage(partial, key);
+    ++added_count;
+    EXPECT_FALSE(AddPartialKey(other, partial));
+    for (int change = 0; change < 12; ++change) {
+      model.ExpectHeader(partial);
+      EXPECT_FALSE(CoversKey(partial, std::max(keys[0], keys[1]) + '\0'));
+      for (const std::string& known_key : keys) {
+        const CellPosition position = model.FindPosition(known_key);
+        ASSERT_EQ(FindPartialKey(partial, known_key), position);
+        EXPECT_TRUE(!position.is_match || GetCell(partial, position.index) == model.cells.at(known_key));
+      }
+      model.ChangeCell(model.random.DrawElement(keys), &partial);
+      versions.push_back(model.page);
+    }
+    for (Page& version : versions) {
+      ASSERT_TRUE(MergePartialPage(partial, version));
+      model.ExpectWholePage(version);
+    }
+  });
+  EXPECT_GT(added_count, kSeedCount / 5);
+}
+
 TEST(PartialPageTest, MergeRefusesPageWhoseHiddenCellsHaveOtherSizes) {
   uint64_t refusal_count = 0;
   ForEachPartialPage([&](ModelPage& model, const std::string& key, Page& partial) {

@@ -467,6 +467,35 @@ TEST_F(CellReadTest, UpgradeForSecondKeyOverlapsOtherReadsAndDelaysNoOtherTransa
   });
 }
 
+TEST_F(CellReadTest, SecondKeyOfColdLeafReadsOnlyItsCellAndThirdReadsPage) {
+  RunCellTest([&] {
+    const auto change_prefetched_key = [&](const Change& change) {
+      writer->Run([&](Transaction& transaction) {
+        transaction.PrefetchForUpdate(tree, MakeKey(change.key));
+        EXPECT_EQ(LockValue(transaction, tree, MakeKey(change.key)), FindRow(change.key));
+        ApplyChange(transaction, change);
+      });
+    };
+    // The first key's frame stays, since its commit is not durable, while other misses replace its history.
+    storage->SetDurabilityPaused(true);
+    BackgroundCall first([&] { change_prefetched_key({kAbsentKey - 4, "inserted"}); });
+    Sleep(100ms);
+    EvictLeaves(*writer);
+    ResetCounts();
+    BackgroundCall second([&] { change_prefetched_key({kPresentKey, "changed"}); });
+    Sleep(100ms);
+    EXPECT_EQ(CountProbe("second_key_added"), 1);
+    EXPECT_EQ(CountProbe("frame_upgraded"), 0);
+    EXPECT_EQ(CountReads(), 1);
+    BackgroundCall third([&] { change_prefetched_key({kOtherKey, std::nullopt}); });
+    Sleep(100ms);
+    EXPECT_EQ(CountProbe("frame_upgraded"), 1);
+    EXPECT_EQ(CountReads(), 2);
+    storage->SetDurabilityPaused(false);
+    for (BackgroundCall* const call : {&first, &second, &third}) EXPECT_EQ(call->WaitForSqlState(), "00000");
+  });
+}
+
 TEST_F(CellReadTest, CellThatAwaitsChangeOutlastsEvictionOfItsFrame) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {
