@@ -219,8 +219,11 @@ TEST_P(CellChangeTest, UndurableCommitsInMoreLeavesThanFramesKeepTheirCellsAndBe
     const auto reader = writer->Begin(Isolation::kRepeatableRead);
     reader->ExistsAtSnapshot(tree);
     storage->SetDurabilityPaused(true);
-    CommitChange(change);
-    for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) CommitChange({key, "changed"});
+    for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) {
+      // The frames of the first few commits are not compacted.
+      if (key == kFirstFillerKey + 10 * kLeafKeySpan) CommitChange(change);
+      CommitChange({key, "changed"});
+    }
     EXPECT_GT(CountProbe("committed_frame_compacted"), 100);
     ResetCounts();
     EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
