@@ -133,6 +133,7 @@ const Node* Topology::FindPreferredRelay(size_t group_index, RelayUse use) const
   const auto own_group = candidates_by_group.find(group_index);
   if (own_group == candidates_by_group.end()) return nullptr;
   std::vector<std::vector<RelayCandidate>> groups;
+  groups.reserve(candidates_by_group.size());
   for (auto& [index, candidates] : candidates_by_group) groups.push_back(std::move(candidates));
   return nodes[AssignRelays(groups)[std::distance(candidates_by_group.begin(), own_group)][use]];
 }
