@@ -16,6 +16,8 @@ namespace {
 // exceed it, up to what is enough to read every membership of a large volume.
 constexpr Duration kMinReadTimeout = 500ms;
 constexpr Duration kMaxReadTimeout = 5s;
+// An election loses the requests that are sent during it, so this many reads of changes keep the short timeout.
+constexpr int kShortTimeoutCount = 3;
 // Bounds the load on etcd when refreshes are requested continuously.
 constexpr Duration kMinReadInterval = 2ms;
 
@@ -25,12 +27,19 @@ void MetadataPoller::Run() {
   bool has_failed = false;
   bool is_behind = false;
   Duration timeout = kMinReadTimeout;
+  int timeout_count = 0;
   while (true) {
+    const TimePoint start_time = GetTime();
     const std::shared_ptr<const ObservedView> known_view = GetView();
     const metadata::Revision known_revision = known_view->revision;
     absl::StatusOr<metadata::VolumeView> view =
-        reader_.ReadChanges(known_revision, known_view->history, GetTime() + timeout);
-    timeout = absl::IsDeadlineExceeded(view.status()) ? std::min(2 * timeout, kMaxReadTimeout) : kMinReadTimeout;
+        reader_.ReadChanges(known_revision, known_view->history, start_time + timeout);
+    if (!absl::IsDeadlineExceeded(view.status())) {
+      timeout = kMinReadTimeout;
+      timeout_count = 0;
+    } else if (++timeout_count >= kShortTimeoutCount || known_revision == 0) {
+      timeout = std::min(2 * timeout, kMaxReadTimeout);
+    }
     if (view.ok() && !metadata::ContainsPosition(view->history, metadata::GetNewestPosition(GetView()->history))) {
       view = absl::DataLossError("it has lost a membership change that this server has seen");
     }
@@ -38,7 +47,7 @@ void MetadataPoller::Run() {
       const bool was_behind = std::exchange(is_behind, is_behind || absl::IsOutOfRange(view.status()));
       if (!std::exchange(has_failed, true) || is_behind != was_behind)
         spdlog::warn("cannot read etcd: {}", GetMessage(view.status()));
-      Sleep(period_);
+      SleepUntil(start_time + period_);
       continue;
     }
     is_behind = false;

@@ -59,9 +59,6 @@ hexad_add_test(simulated_cluster_test
 add_test(NAME KnownIssue.ConsecutiveShortRunsAreDelayed
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*ConsecutiveShortRunsAreNotDelayed)
 set_tests_properties(KnownIssue.ConsecutiveShortRunsAreDelayed PROPERTIES PASS_REGULAR_EXPRESSION "the last run was delayed")
-add_test(NAME KnownIssue.EtcdElectionDelaysFailover
-  COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*EtcdElectionDelaysFailover/*)
-set_tests_properties(KnownIssue.EtcdElectionDelaysFailover PROPERTIES PASS_REGULAR_EXPRESSION "the failover exceeded its limit")
 add_test(NAME KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange
   COMMAND simulated_cluster_test --gtest_also_run_disabled_tests --gtest_filter=*AfterNodesGetUnreadChange)
 set_tests_properties(KnownIssue.CommitsWaitForEtcdAfterUnreadMembershipChange PROPERTIES

@@ -239,18 +239,10 @@ TEST_P(OutagePauseTest, WriterThatIsCutOffIsReplacedWithinTwoSecondsDuringAStall
   });
 }
 
-TEST_P(OutagePauseTest, RenewalFromBeforeAnEtcdElectionDoesNotRestartTheWriterTimeout) {
+TEST_P(OutagePauseTest, EtcdElectionDoesNotDelayFailover) {
   RunTest([&] {
     CutOffWriterWithEtcdLeader();
-    ExpectPauseBelow(2800ms);
-  });
-}
-
-TEST_P(OutagePauseTest, DISABLED_EtcdElectionDelaysFailover) {
-  RunTest([&] {
-    CutOffWriterWithEtcdLeader();
-    ASSERT_LT(GetTime() - commit_time_, 100ms);
-    EXPECT_LT(max_pause_ / 1ms, 2000) << "the failover exceeded its limit";
+    ExpectPauseBelow(2s);
   });
 }
 
