@@ -43,6 +43,29 @@ absl::StatusOr<std::string_view> ReceiveRedoFrame(Channel& channel, const Volume
   }
 }
 
+// Fails with Aborted once etcd shows another epoch. Waiting for a silent predecessor could leave this replica behind
+// its successor's backlog.
+absl::StatusOr<std::unique_ptr<Channel>> ConnectToWriter(VolumeState& state, const std::string& address,
+                                                         const pb::OpenRedoStream& request) {
+  // Shared with the fiber, which may outlive this function.
+  struct Attempt {
+    absl::StatusOr<std::unique_ptr<Channel>> channel;
+    Event finished;
+  };
+  const auto attempt = std::make_shared<Attempt>();
+  Spawn([attempt, &state, address, request] {
+    attempt->channel =
+        OpenStream(state.environment.GetNetwork(), address, request, GetTime() + state.options.silence_timeout);
+    attempt->finished.Notify();
+  });
+  while (!attempt->finished.Wait(GetTime() + state.options.metadata_poll_period / 2)) {
+    if (state.metadata.GetView()->volume->volume_epoch().epoch() != request.epoch()) {
+      return absl::AbortedError("it has been deposed");
+    }
+  }
+  return std::move(attempt->channel);
+}
+
 // Returns the frames that follow `attachment` as one range, or none.
 absl::StatusOr<std::vector<TailIndex::Range>> ReceiveTail(Channel& channel, const pb::ReplicaAttachment& attachment,
                                                           const VolumeOptions& options) {
@@ -143,8 +166,7 @@ absl::Status RedoFollower::FollowWriter(const pb::VolumeRecord& volume) {
   if (options.forwards_redo) request.set_forwarder_address(options.peer_address);
   request.set_accepts_source(options.forwards_redo);
   const auto attachment = std::make_shared<Attachment>();
-  HEXAD_ASSIGN_OR_RETURN(attachment->writer, OpenStream(state_.environment.GetNetwork(), volume.writer_address(),
-                                                        request, GetTime() + options.silence_timeout));
+  HEXAD_ASSIGN_OR_RETURN(attachment->writer, ConnectToWriter(state_, volume.writer_address(), request));
   pb::ReplicaAttachment reply;
   HEXAD_RETURN_IF_ERROR(attachment->writer->ReceiveMessage(reply, GetTime() + options.silence_timeout));
   HEXAD_ASSIGN_OR_RETURN(std::vector<TailIndex::Range> tail, ReceiveTail(*attachment->writer, reply, options));

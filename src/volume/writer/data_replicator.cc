@@ -220,13 +220,7 @@ std::optional<Lsn> DataReplicator::CollectMissingChunks(const Node& node, Lsn af
       tracker_.ListMissingChunks(node, after_lsn, FindStream(node)->GetSubscriptionReport().GetResendLimit());
   // Reads need `mutex_`.
   lock.unlock();
-  for (const auto& [batch, locations] : selections) {
-    if (output.size() > context_.state.options.max_queue_bytes / 2) return after_lsn;
-    batch->BuildChunks(locations);
-    for (const ChunkRange& location : locations) output.append(batch->GetChunk(location));
-    after_lsn = batch->end;
-  }
-  return std::nullopt;
+  return AppendSelectedChunks(selections, context_.state.options.max_queue_bytes / 2 + 1, output);
 }
 
 MemberSet DataReplicator::GetMembersAt(const Route& route, Lsn lsn) const {

@@ -29,6 +29,16 @@ bool IsCommitQuorum(const QuorumRule& rule, MemberSet members) {
   return rule.IsWriteQuorum(members) && (rule.GetFullCopies() == 0 || HasTwoFullVoters(rule, members));
 }
 
+std::optional<Lsn> AppendSelectedChunks(std::span<const ChunkSelection> selections, size_t max_bytes,
+                                        std::string& output) {
+  for (const ChunkSelection& selection : selections) {
+    selection.batch->BuildChunks(selection.locations);
+    for (const ChunkRange& location : selection.locations) output.append(selection.batch->GetChunk(location));
+    if (output.size() >= max_bytes && &selection != &selections.back()) return selection.batch->end;
+  }
+  return std::nullopt;
+}
+
 DurabilityTracker::DurabilityTracker(std::span<const Lsn> segment_lsns) {
   for (const Lsn lsn : segment_lsns) segments_.emplace_back().pgcl = lsn;
 }

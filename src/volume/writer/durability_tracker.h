@@ -30,6 +30,10 @@ struct ChunkSelection {
   std::vector<ChunkRange> locations;
 };
 
+// Builds and appends the chunks. If it stops because `output` has `max_bytes`, it returns the end of the last batch.
+std::optional<Lsn> AppendSelectedChunks(std::span<const ChunkSelection> selections, size_t max_bytes,
+                                        std::string& output);
+
 // Turns acknowledgements into complete batches: those up to VCL. It does no I/O, and belongs to no loop: its
 // replicator's mutex guards it.
 //

@@ -239,6 +239,20 @@ TEST_P(OutagePauseTest, WriterThatIsCutOffIsReplacedWithinTwoSecondsDuringAStall
   });
 }
 
+TEST_P(OutagePauseTest, ReplicaFollowsTheSuccessorOfASilentWriterAtOnce) {
+  RunTest([&] {
+    // The replicas' streams time out before the lease does, so they are connecting again at the promotion.
+    scenario_.SetLinksBlocked({&engines_[0].GetMachine()}, {&engines_[1].GetMachine(), &engines_[2].GetMachine()},
+                              true);
+    Sleep(500ms);
+    engines_.front().GetMachine().Pause();
+    ASSERT_TRUE(WaitUntil([&] { return engines_[1].IsPromoted() || engines_[2].IsPromoted(); }, 5s, 1ms));
+    const PageEngine& replica = engines_[engines_[1].IsPromoted() ? 2 : 1];
+    const size_t record_count = replica.GetRecordCount();
+    EXPECT_TRUE(WaitUntil([&] { return replica.GetRecordCount() > record_count; }, 400ms, 1ms));
+  });
+}
+
 TEST_P(OutagePauseTest, EtcdElectionDoesNotDelayFailover) {
   RunTest([&] {
     CutOffWriterWithEtcdLeader();

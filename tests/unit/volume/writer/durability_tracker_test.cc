@@ -121,9 +121,7 @@ TEST_F(DurabilityTrackerTest, IgnoresAnAcknowledgementOnAnotherNodesStream) {
 
 std::string JoinChunks(std::span<const ChunkSelection> selections) {
   std::string chunks;
-  for (const auto& [batch, locations] : selections) {
-    for (const ChunkRange& location : locations) chunks += batch->GetChunk(location);
-  }
+  AppendSelectedChunks(selections, SIZE_MAX, chunks);
   return chunks;
 }
 
@@ -133,6 +131,15 @@ TEST_F(DurabilityTrackerTest, ListsOnlyTheChunksThatANodeLacks) {
   EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(0), Lsn())), "234");
   EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(0), Lsn(2, 2), Lsn(2, 3))), "3");
   EXPECT_EQ(JoinChunks(tracker_.ListMissingChunks(GetNode(2), Lsn())), "");
+}
+
+TEST_F(DurabilityTrackerTest, CollectsALongBacklogInPieces) {
+  for (uint64_t counter = 1; counter <= 3; ++counter) AddBatch(counter, 0);
+  std::string first_piece;
+  std::string last_piece;
+  EXPECT_EQ(AppendSelectedChunks(tracker_.ListMissingChunks(GetNode(0), Lsn()), 2, first_piece), Lsn(2, 2));
+  EXPECT_EQ(AppendSelectedChunks(tracker_.ListMissingChunks(GetNode(0), Lsn(2, 2)), 2, last_piece), std::nullopt);
+  EXPECT_EQ(first_piece + "," + last_piece, "12,3");
 }
 
 TEST_F(DurabilityTrackerTest, NarrowedBatchOmitsItsChunksWithAWriteQuorum) {
