@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/log_segment.h"
+#include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
 #include "runtime/spin_lock.h"
@@ -20,7 +21,15 @@ constexpr size_t kMaxOverdueBuildCount = 3;
 
 DataReplicator::DataReplicator(const Context& context, std::span<const Lsn> segment_lsns, const Callbacks& callbacks)
     : ChunkReplicator(context, DurabilityTracker(segment_lsns), callbacks) {
-  if (callbacks.handle_readable_batch) SetSiteDown(false);
+  if (!callbacks.handle_readable_batch) return;
+  SetSiteDown(false);
+  // Batches complete before the last third of the streams has connected. Those nodes would all have to ask their peers.
+  tracker_.KeepTakenBatches(context.state.options.max_undurable_bytes);
+  Spawn(context.state.distribution_loop, [this] {
+    Sleep(context_.state.options.silence_timeout);
+    const std::scoped_lock lock(mutex_);
+    tracker_.KeepTakenBatches(0);
+  });
 }
 
 void DataReplicator::AdoptRoutes(std::span<const RoutePointer> routes) {

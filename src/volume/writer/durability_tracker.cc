@@ -226,7 +226,17 @@ BatchPointer DurabilityTracker::TakeCompleteBatch() {
   BatchPointer batch = std::move(batches_.front().batch);
   batches_.pop_front();
   if (readable_batch_count_ > 0) --readable_batch_count_;
+  if (max_kept_bytes_ > 0) {
+    kept_bytes_ += kept_batches_.emplace_back(batch)->deferred_chunks->GetLogBytes();
+    KeepTakenBatches(max_kept_bytes_);
+  }
   return batch;
+}
+
+void DurabilityTracker::KeepTakenBatches(size_t max_bytes) {
+  for (max_kept_bytes_ = max_bytes; kept_bytes_ > max_bytes; kept_batches_.pop_front()) {
+    kept_bytes_ -= kept_batches_.front()->deferred_chunks->GetLogBytes();
+  }
 }
 
 MemberSet DurabilityTracker::GetMembersAt(const Route& route, Lsn lsn) const {
@@ -270,20 +280,26 @@ std::set<size_t> DurabilityTracker::ListLaggingNodes(TimePoint max_append_time, 
 }
 
 std::vector<ChunkSelection> DurabilityTracker::ListMissingChunks(const Node& node, Lsn after_lsn, Lsn last_lsn) const {
+  if (batches_.empty() && kept_batches_.empty()) return {};
   // There can be a million chunks, so the loop over them reads only this compact table.
   std::vector<Lsn> scls(segments_.size(), Lsn::GetMax());
-  for (size_t index = 0; index < segments_.size() && !batches_.empty(); ++index) {
+  for (size_t index = 0; index < segments_.size(); ++index) {
     const auto* counted = std::ranges::find(segments_[index].counted, &node, &Acknowledgement::node);
     if (counted != segments_[index].counted.end()) scls[index] = counted->scl;
   }
+  after_lsn = std::max(after_lsn, std::ranges::min(scls));
   std::vector<ChunkSelection> selections;
-  for (auto pending = std::ranges::upper_bound(batches_, after_lsn, {}, GetEnd);
-       pending != batches_.end() && GetEnd(*pending) <= last_lsn; ++pending) {
+  const auto select_chunks = [&](const BatchPointer& batch, std::span<const ChunkRange> chunks) {
+    if (batch->end <= after_lsn || batch->end > last_lsn) return;
     std::vector<ChunkRange> locations;
-    std::ranges::copy_if(
-        pending->resent_chunks ? *pending->resent_chunks : pending->batch->chunks, std::back_inserter(locations),
-        [&, end = GetEnd(*pending)](const ChunkRange& chunk) { return scls[GetIndex(chunk.segment)] < end; });
-    if (!locations.empty()) selections.push_back({pending->batch, std::move(locations)});
+    std::ranges::copy_if(chunks, std::back_inserter(locations), [&, end = batch->end](const ChunkRange& chunk) {
+      return scls[GetIndex(chunk.segment)] < end;
+    });
+    if (!locations.empty()) selections.push_back({batch, std::move(locations)});
+  };
+  for (const BatchPointer& batch : kept_batches_) select_chunks(batch, batch->chunks);
+  for (const PendingBatch& pending : batches_) {
+    select_chunks(pending.batch, pending.resent_chunks ? *pending.resent_chunks : pending.batch->chunks);
   }
   return selections;
 }

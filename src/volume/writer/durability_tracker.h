@@ -93,8 +93,10 @@ class DurabilityTracker {
   // LSN. A copy that also lacks a chunk with a write quorum counts only with `includes_copies_behind`.
   [[nodiscard]] std::set<size_t> ListLaggingNodes(TimePoint max_append_time, std::span<const Lsn> resend_limits = {},
                                                   bool includes_copies_behind = true) const;
-  // In LSN order, the chunks of untaken batches above `after_lsn`, up to `last_lsn`, that `node` should hold and has
-  // not acknowledged.
+  // Keeps the newest taken distribution batches for ListMissingChunks, up to `max_bytes` of log.
+  void KeepTakenBatches(size_t max_bytes);
+  // In LSN order, the chunks of untaken or kept batches above `after_lsn`, up to `last_lsn`, that `node` should hold
+  // and has not acknowledged.
   [[nodiscard]] std::vector<ChunkSelection> ListMissingChunks(const Node& node, Lsn after_lsn,
                                                               Lsn last_lsn = Lsn::GetMax()) const;
   // Returns the chunks of the batch that ends at `end` which lack a write quorum. ListMissingChunks omits its other
@@ -150,6 +152,10 @@ class DurabilityTracker {
 
   std::vector<Segment> segments_;
   std::deque<PendingBatch> batches_;
+  // See KeepTakenBatches.
+  std::deque<BatchPointer> kept_batches_;
+  size_t kept_bytes_ = 0;
+  size_t max_kept_bytes_ = 0;
   bool is_log_ = false;
   // 0 while readability is not tracked.
   int readable_site_count_ = 0;

@@ -204,8 +204,10 @@ TEST_P(OutagePauseTest, NodesDoNotAskEachOtherForTheChunksThatASuccessorDistribu
     scenario_.GetSimulator().GetNetwork().ResetConnections(engines_.front().GetMachine());
     scenario_.GetSimulator().GetNetwork().UnblockAllLinks();
     const uint64_t round_count = scenario_.GetSimulator().GetProbeCount("storage.gossip_round");
+    const uint64_t hole_count = scenario_.GetSimulator().GetProbeCount("storage.data_chunk_after_hole");
     Sleep(4s);
     EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("recovery.kept_log_tail"), 1);
+    EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("storage.data_chunk_after_hole"), hole_count);
     EXPECT_LT(scenario_.GetSimulator().GetProbeCount("storage.gossip_round") - round_count, kSegmentCount)
         << "gossip rounds";
   });
