@@ -232,7 +232,7 @@ class TcpStream final : public Stream,
   }
 
   absl::Status CompleteHandshake(TimePoint deadline) {
-    const absl::Status status = tls_->CompleteHandshake(deadline);
+    absl::Status status = tls_->CompleteHandshake(deadline);
     if (!absl::IsDeadlineExceeded(status)) return status;
     // The handshake may have failed the socket itself, which then returns Unavailable, as for a reset.
     const absl::Status failure = socket_.FailConnection("TLS handshake timed out");

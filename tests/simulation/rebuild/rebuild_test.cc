@@ -52,7 +52,8 @@ TEST_P(RebuildTest, KeepsCommitsThatOnlyTheLogSegmentHas) {
     Machines data_nodes = scenario.GetNodes();
     std::erase_if(data_nodes, [](const Machine* node) { return SimulatedCluster::IsLogNode(*node); });
     scenario.StartBurst();
-    Scenario::CutPower(data_nodes);
+    // They sync nothing more. Without their replies, every client of the writer might wait in a read.
+    for (Machine* node : data_nodes) node->GetDisk().Stall(100ms);
     const uint64_t acknowledged_count = scenario.GetCounters().acknowledged_count;
     Sleep(20ms);
     Scenario::CutPower(scenario.GetMachines());
