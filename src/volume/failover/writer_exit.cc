@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/log_segment.h"
 #include "protocol/server.pb.h"
 #include "runtime/backoff.h"
 #include "runtime/connect_error.h"
@@ -42,7 +43,9 @@ bool HasReadQuorumWithoutAppendStream(const VolumeOptions& options, const Route&
 }  // namespace
 
 bool HasWriterExited(VolumeState& state, const pb::VolumeRecord& volume) {
-  const RoutePointer route = state.topology.FindRoute(0);
+  // A stalled relay keeps its group's streams open. Log nodes have no relays.
+  const RoutePointer route =
+      UsesLogSegment(volume.volume_epoch()) ? state.topology.GetLogRoute() : state.topology.FindRoute(0);
   if (route == nullptr) return false;
   Backoff backoff(state.environment, kCheckBackoff);
   for (int check_count = 1;; ++check_count) {

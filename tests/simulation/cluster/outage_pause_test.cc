@@ -190,6 +190,18 @@ TEST_P(OutagePauseTest, KilledWriterIsReplacedWithinHalfASecondDuringAStall) {
   });
 }
 
+TEST_P(OutagePauseTest, KilledWriterIsReplacedWithinHalfASecondDuringAStallInAnOutage) {
+  RunTest([&] {
+    SetSiteCutOff("c", true);
+    Sleep(4s);
+    SelectDataNode(GetParam() < 2 ? "a" : "b").Pause();
+    Sleep(GetParam() % 2 == 0 ? 500ms : kStallLead);
+    engines_.front().GetMachine().Kill();
+    Sleep(3s);
+    ExpectPauseBelow(500ms);
+  });
+}
+
 // At 600 nodes, those connections' handshakes would occupy every node for seconds.
 TEST_P(OutagePauseTest, NodesDoNotAskEachOtherForTheChunksThatASuccessorDistributes) {
   RunTest([&] {
