@@ -51,6 +51,7 @@ TEST_P(RebuildTest, KeepsCommitsThatOnlyTheLogSegmentHas) {
   RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
     Machines data_nodes = scenario.GetNodes();
     std::erase_if(data_nodes, [](const Machine* node) { return SimulatedCluster::IsLogNode(*node); });
+    scenario.GetWorkload().SkipReadDelays(100ms);
     scenario.StartBurst();
     // They sync nothing more. Without their replies, every client of the writer might wait in a read.
     for (Machine* node : data_nodes) node->GetDisk().Stall(100ms);
