@@ -38,7 +38,7 @@ constexpr std::array kPermissions = {
     // From a relay. A node can fetch the same pages for repair.
     Permission{"hexad.pb.ReadBatchRequest", kStorage | kServer},
     Permission{"hexad.pb.ReadTailRequest", kStorage | kServer | kArchiver},
-    Permission{"hexad.pb.ReadChainPointsRequest", kServer},
+    Permission{"hexad.pb.ReadChainPointsRequest", kServer | kArchiver},
     Permission{kNodeStatusType, kStorage | kController | kServer | kOperator},
     Permission{"hexad.pb.ServerStatusRequest", kController | kServer | kOperator},
     Permission{"hexad.pb.LogPositionRequest", kArchiver},

@@ -104,7 +104,13 @@ class GapFiller {
     range.set_copy_id(voter.copy_id);
     range.set_after_lsn(position.GetValue());
     range.set_last_lsn(chain_end.GetValue());
-    const absl::StatusOr<pb::ReadTailReply> tail = client.CallWithProgressTimeout<pb::ReadTailReply>(request, timeout);
+    absl::StatusOr<pb::ReadTailReply> tail = client.CallWithProgressTimeout<pb::ReadTailReply>(request, timeout);
+    if (tail.ok() && tail->chunks().empty()) {
+      // A replica's `chain_end` can be inside the next chunk, and a node sends only those that end within the range.
+      HEXAD_ASSIGN_OR_RETURN(const Lsn scl, FetchScl(client, range));
+      range.set_last_lsn(scl.GetValue());
+      tail = client.CallWithProgressTimeout<pb::ReadTailReply>(request, timeout);
+    }
     if (tail.ok() && tail->chunks().empty()) position = chain_end;
     if (tail.ok()) return AddChunks(tail->chunks(), position);
     if (absl::IsDeadlineExceeded(tail.status())) silent_nodes_.insert(voter.node);
@@ -120,6 +126,19 @@ class GapFiller {
     HEXAD_RETURN_IF_ERROR(AddChunks(delta.contents(), position));
     position = std::max(position, Lsn::FromValue(delta.end_lsn()));
     return absl::OkStatus();
+  }
+
+  absl::StatusOr<Lsn> FetchScl(RpcClient& client, const pb::ReadTailRequest::Range& range) const {
+    pb::ReadChainPointsRequest request;
+    request.set_epoch(volume_epoch_.epoch());
+    request.set_lsn(Lsn::GetMax().GetValue());
+    pb::ReadChainPointsRequest::Copy& copy = *request.add_copies();
+    copy.set_segment(range.segment());
+    copy.set_copy_id(range.copy_id());
+    HEXAD_ASSIGN_OR_RETURN(
+        const auto reply, client.Call<pb::ReadChainPointsReply>(request, GetTime() + context_.options.request_timeout));
+    if (reply.lsns().empty()) return absl::InternalError("the node's reply has no chain point");
+    return Lsn::FromValue(reply.lsns(0));
   }
 
   absl::Status AddChunks(std::string_view chunks, Lsn& position) {

@@ -210,6 +210,39 @@ TEST_F(ArchiverTest, FillsTheGapOfAPowerLossFromTheNodes) {
   });
 }
 
+// A replica names a segment's last record, which can be inside a chunk.
+TEST_P(SeededArchiverTest, FillsAGapWithTheSegmentPositionsOfAReplica) {
+  configuration.log_nodes_per_site = 3;
+  configuration.volume.replica_backlog_bytes = 1 << 10;
+  configuration.storage.retained_wal_bytes = 64 << 20;
+  configuration.controller.initial_segment_count = 6;
+  const auto script = [&] {
+    for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
+    source->RunLoad(1s);
+    GetCluster().GetWorkload().SetWritesEnabled(false);
+    Sleep(1s);
+    for (Machine* controller : GetCluster().GetControllers()) {
+      GetCluster().GetSimulator().GetNetwork().BlockLink(*controller, *GetCluster().FindWriter());
+      controller->Restart();
+    }
+    // The archivers cannot ask the writer for empty commits. Other commits would change every segment again.
+    RpcClient client(GetCluster().GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(),
+                     *EventLoop::GetCurrent(), SimulatedCluster::GetAddress(*GetCluster().FindWriter()));
+    pb::LogPositionRequest request;
+    request.set_needs_commit(true);
+    for (int count = 0; count < 40; ++count) {
+      Sleep(100ms);
+      ASSERT_TRUE(client.Call<pb::LogPosition>(request, GetTime() + 1s).ok());
+    }
+    GetCluster().GetSimulator().GetNetwork().UnblockAllLinks();
+    source->RequireCurrentBackup();
+    EXPECT_GT(source->GetProbeCount("backup.gap_filled"), 0);
+    EXPECT_EQ(source->GetProbeCount("backup.gap"), 0);
+    source->CheckRandomRestores(3);
+  };
+  RunScript(script, GetParam());
+}
+
 // A snapshot requires these positions of its copy, and nothing else.
 TEST_F(ArchiverTest, SegmentPositionsOfEveryServerCoverTheLsnThatItNames) {
   configuration.log_nodes_per_site = 3;
