@@ -356,6 +356,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A repaired page file kept its damaged index, and its copy failed at the next start](bugs/repaired_page_file_fails_at_restart.md)
 - [A restored cluster was refused, and nothing said what opens it](bugs/restored_backup_is_refused.md)
 - [After a gap in the backup, further gaps followed for as long as the load lasted](bugs/backup_gaps_repeat.md)
+- [With log nodes, a gap in the backup was not filled](bugs/gap_filler_misses_last_chunk.md)
 - [With log nodes, a snapshot could lack records, and a restore had a wrong page](bugs/snapshot_lacks_records_below_readable_lsn.md)
 - [A second start retired a directory for WAL damage that the first had skipped](bugs/second_start_retires_disk_for_skipped_wal_damage.md)
 - [A returning node repeated its transfer for as long as the load lasted](bugs/trimmed_chunks_repeat_transfer.md)

@@ -44,10 +44,23 @@ writes only changed pages. A page is read if both bounds are above the last snap
 A growing ledger is the worst case for full snapshots, since each is twice the previous one. With two segments, 9.7 million row changes and 718 MB of log, the store received
 2.10 GB, or 2.9 times the log: 0.9 for the log objects, and 2.0 for the first merge and the snapshots. The run of 200 s had no second merge, which adds at most 0.9.
 
-The bound of five fails for sparse updates of cold data: the snapshot at half of the retention uploads a page for each record of 65 bytes. A layer of redo in place
-of pages would fix that. It needs a new archive format, since an older reader would skip the layer and restore a wrong database, and it was not built.
+The bound of five fails for updates of cold data: a snapshot uploads a page for each record of 65 bytes. Retention needs those snapshots only to drop the log, so they now wait while
+that log is smaller than they are, for up to four retentions. With `scripts/bench cold-backup --scale 0.3`, one run each:
+
+| Uploads for each byte of log | At half of the retention | Postponed |
+|---|---|---|
+| 12,000 updates/s of 20,000 pages | 102 | 19 |
+| 39 updates/s | 171 | 154 |
+
+By calculation, 40 TB under 47 MB/s of log and the default retention fall from 5.6 to 3.8. The cost is up to five retentions of log in the store, but no more than about the data's size. Sparse updates gain nothing, since each still
+changes a page of its own. Waiting without a limit would meet the bound, but each log run costs every segment's restore a request, and 84 are added each day. A layer of redo in place
+of pages would avoid both. It needs a new archive format, since an older reader would skip the layer and restore a wrong database, and it was not built.
 
 ## Restore speed
 
 On one disk, a restore fills six copies at 168 MB/s each, or 52% of that disk's rate for writes alone. The same disk also serves the store and the reads of five transfers, and does a TLS copy at only 0.67 GB/s.
-So one disk cannot show the target of 70%, and no cause in the code was looked for. It needs a run on separate machines.
+So one disk cannot show the target of 70%. A later run gave 128 MB/s.
+
+A profile of 0.6 GB on tmpfs and four busy cores shows where the time goes. Reading, decrypting and decoding the store takes 0.9 CPU s, within the first second. The five transfers and the six copies' writes take about 10 CPU s
+in the next three, mostly in the kernel and in TLS, and no function has over 7%. So a restore costs what five repairs cost ([Repair in seconds](fast_repair.md)), and the store's reader is under a tenth of it. Six readers would
+halve the CPU time and remove the disks' reads, for six times the store's traffic; that was not built. `scripts/bench restore` now also compares with six file copies, which is the limit of one disk.

@@ -56,7 +56,26 @@ More loops were the cheapest remedy. Allocating the next file ahead would gain a
 **Latency under load is not solved.** Slow commits begin 0.4 s into a transfer, once the throttle has stopped limiting it. Neither of its signals reacts: with a tolerance of
 a third in place of twofold, the transfer ran at 1.81 GB/s, and p99 was 40 ms. So the delay is outside the WAL and the quorum. The candidates are the writer's page reads, and
 the scheduling of the load's eight Python threads on the same machine; a node's fill showed it with cached rows too, which points to the second. The delay grows with the number of loops, so a transfer
-that starts under load now takes four. That is unmeasured. The next step is the same run with a native load on other cores, and the writer's histograms of commit phases.
+that starts under load now takes four, which gave 29 ms against 5.6. With a process for each connection in place of those threads, on four busy cores, p99 rose from 14 to 24 ms and from 11 to 21 ms, and the load kept its rate. That is within twice, but
+the baseline there is noisy, and an idle machine has not repeated it.
 
 **A site's return.** With 2 GB on each node and 70,000 scattered updates, the peers still had the redo after the outage of 51 s: the site fetched 10 MB and no page, in 0.4 s. With 40 copies of 1.6 MB and a hot
 load, it fetched 135 MB of pages in 1.1 s, although 20 s of redo are about 10 MB. Each chunk there is a read of its own, so pages are the cheaper offer, and they are bounded by the copy's size. A new node filled at 1.64 GB/s.
+
+## A whole segment
+
+The first run of `scripts/bench full-segment` loaded 9.9 GiB and measured nothing. The engine keeps 4 GiB of headroom, so the volume had grown, two segments shared the rows,
+and the scenario waited for the log-only voters of one. It now uses a larger `segment_size`.
+
+## Shaped links
+
+The question was whether concurrent repairs fill their links: on separate machines of two cores, an earlier build had reached 50 to 57%. Each of 24 storage nodes got a network namespace, with `tbf` at 64 Mbit/s in
+both directions, so that CPU time did not count. The volume had 24 segments of 22.4 MB. Site c was stopped, and then a node with six copies was killed. The link's limit for one copy is 2.8 s.
+
+| Run | Six transfers, each to its own node from three peers | From the kill to the first commit |
+|---|---|---|
+| 1 | 3.00 to 3.09 s | 4.65 s |
+| 2 | 2.99 to 3.13 s | 4.16 s |
+| 3 | 2.96 to 3.05 s | 4.09 s |
+
+So the scheduling leaves no link idle. Separate machines with large segments have not repeated this.

@@ -86,3 +86,11 @@ On an idle machine, `scripts/bench verify` took 0.91 s for 143 MiB and 5.98 s fo
 and 0.150 s, or 0.7 µs for a page and 59 min for 40 TB. Most of that is in the tree check, which follows the comparison, so **the hour is missed**, by up to 25 min. Those batches had a few thousand
 leaves, so they pay more for wake-ups than full ones, but bitmaps of 1.3 GB miss the cache. No function of the check has over a ninth of that thread's profile. What remains is to divide the trees'
 key ranges among several loops, with shared bitmaps. That would also take the check off the loop that serves the replicas.
+
+**Outlines on the read loops.** A profile of that thread with 300,000 pages had a sixth of its time in one cache miss, the lookup of each leaf in the writer's cache, and about a quarter in requesting and decoding outlines. The lookups are now prefetched,
+batches are allocated once, and each batch's requests run on one of the read loops. The three were measured only together. On four busy cores, alternately, the thread took 164, 170, 213 and 192 ms before, and 87, 96, 95 and 107 after; the one read loop rose by a tenth.
+On an idle machine the busiest thread then extrapolated to 47 min, and the nodes to 37, in one run. The nodes' code had not changed, so their 25 to 37 is the noise of this method.
+
+Running the comparison beside the tree check would give the larger of the two, and so under an hour. It was not built, because the tree check could then find a damaged page first, and its node would repair it without a report.
+
+A run without an id, which only tests and early commands request, used to outlive its caller. It now ends with the connection.
