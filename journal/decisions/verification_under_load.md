@@ -94,3 +94,6 @@ On an idle machine the busiest thread then extrapolated to 47 min, and the nodes
 Running the comparison beside the tree check would give the larger of the two, and so under an hour. It was not built, because the tree check could then find a damaged page first, and its node would repair it without a report.
 
 A run without an id, which only tests and early commands request, used to outlive its caller. It now ends with the connection.
+
+**Many segments that are nearly empty.** At 600 nodes, 13 GB in 4,000 segments were not verified after 240 s. The benchmark has 12 segments, and missed this: the leak check reads all 21 bitmaps of each segment, and it read those that no tree had reached one at a
+time, which at 3 ms would be 250 s. It now reads 256 at once, and frees each afterwards. With 600 segments on loopback, the command took 3.2 and 2.4 s before, and 1.6 and 1.7 s after.

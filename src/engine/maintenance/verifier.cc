@@ -23,6 +23,7 @@ constexpr size_t kBatchGrowthDivisor = 8;
 constexpr size_t kMinBatchLeafCount = 256;
 constexpr size_t kMaxBatchLeafCount = 65536;
 constexpr size_t kMaxStartedBatchCount = 3;
+constexpr size_t kGroupsPerLoad = PageReadQueue::kMaxReadCount;
 // Without progress in between.
 constexpr size_t kMaxExpiredSnapshotCount = 8;
 
@@ -116,7 +117,9 @@ class Verifier {
       if (!are_trees_verified_) VerifyRemainingTrees();
       are_trees_verified_ = true;
       for (; next_group_index_ < groups_.size(); ++next_group_index_) {
-        VerifyBitmap({next_group_index_ / groups_per_segment_, next_group_index_ % groups_per_segment_});
+        if (groups_[next_group_index_].at_snapshot == nullptr) LoadNextGroups();
+        VerifyBitmap(GetGroupAt(next_group_index_));
+        groups_[next_group_index_] = {};
         expired_snapshot_count_ = 0;
       }
       return true;
@@ -188,6 +191,19 @@ class Verifier {
           state = {bitmap, std::string(GetRawData(bitmap))};
           for (char& byte : state.excluded_bits) byte = static_cast<char>(~byte);
         });
+  }
+
+  [[nodiscard]] PageGroup GetGroupAt(uint32_t index) const {
+    return {index / groups_per_segment_, index % groups_per_segment_};
+  }
+
+  // The trees reach no page of most groups unless the segments are full.
+  void LoadNextGroups() {
+    std::vector<PageId> bitmap_pages;
+    for (uint32_t index = next_group_index_; index < groups_.size() && bitmap_pages.size() < kGroupsPerLoad; ++index) {
+      bitmap_pages.push_back(GetGroupAt(index).GetBitmapPage());
+    }
+    LoadGroups(bitmap_pages);
   }
 
   void MarkReached(std::span<const PageId> page_ids) {
@@ -319,7 +335,6 @@ class Verifier {
   // belonged to the same keys throughout, so it must have been reached.
   void VerifyBitmap(PageGroup group) {
     const PageId bitmap_page = group.GetBitmapPage();
-    LoadGroups({&bitmap_page, 1});
     const Page& bitmap = GetGroup(bitmap_page).at_snapshot->bitmap;
     std::string& bits = GetGroup(bitmap_page).ever_reached_bits;
     CountVisit();
