@@ -64,3 +64,7 @@ So one disk cannot show the target of 70%. A later run gave 128 MB/s.
 A profile of 0.6 GB on tmpfs and four busy cores shows where the time goes. Reading, decrypting and decoding the store takes 0.9 CPU s, within the first second. The five transfers and the six copies' writes take about 10 CPU s
 in the next three, mostly in the kernel and in TLS, and no function has over 7%. So a restore costs what five repairs cost ([Repair in seconds](fast_repair.md)), and the store's reader is under a tenth of it. Six readers would
 halve the CPU time and remove the disks' reads, for six times the store's traffic; that was not built. `scripts/bench restore` now also compares with six file copies, which is the limit of one disk.
+
+**At 600 nodes,** 10.9 GiB in 4,000 segments took 310 s from one MinIO host, whose link allows 40 s. The cluster's start took 50 s of that, and a machine with ten nodes failed meanwhile. The controllers logged 3,330 timeouts of jobs, each of which discards
+the job's work. By the code, each of the three coordinators opened 3,600 jobs at once, and repeated those that another had begun every second, with a TLS handshake each. A coordinator now runs at most 256, and waits for a segment that another is filling.
+That cause is inferred: twelve nodes on one machine show no timeout, so the gain is unmeasured. What remains for segments this small is that each opens every log run, with two requests.

@@ -17,6 +17,10 @@ constexpr Duration kMaxRefreshPeriod = 1min;
 // The pin of an interrupted restore holds retention for this long.
 constexpr Duration kPinLifetime = 24h;
 constexpr size_t kMaxJobsPerNode = 6;
+// Each job costs a TLS handshake here, and over a hundred requests to the store. See journal/decisions/backup.md.
+constexpr size_t kMaxJobCount = 256;
+// While another coordinator's job fills a segment, this one's counts as running for at most this long.
+constexpr Duration kMaxForeignJobWait = 5s;
 constexpr size_t kMaxConcurrentPollCount = 64;
 // A merge explains one missing object. The same result from a new plan shows damage.
 constexpr size_t kMinDamageCount = 3;
@@ -111,7 +115,8 @@ void RestoreCoordinator::RunRound() {
     if (!std::exchange(segment.is_loaded, filled_count > 0) && segment.is_loaded) job_finished_.Notify();
     if (segment.is_loaded) continue;
     if (!segment.is_running && !voters.empty() && GetTime() >= segment.retry_time) StartJob(id, voters);
-    if (!segment.status.ok() && !status.is_backup_unusable) {
+    const bool is_first_retry = segment.is_running && segment.failure_count == 1;
+    if (!segment.status.ok() && !is_first_retry && !status.is_backup_unusable) {
       status.problem = fmt::format("segment {}: {}", id, GetMessage(segment.status));
       status.is_backup_unusable = segment.damage_count >= kMinDamageCount;
     }
@@ -122,7 +127,7 @@ void RestoreCoordinator::RunRound() {
 
 void RestoreCoordinator::StartJob(SegmentId segment, const std::vector<ClusterView::Voter>& voters) {
   const ClusterView::Voter& voter = voters[(segment + segments_[segment].failure_count) % voters.size()];
-  if (job_counts_[voter.node] >= kMaxJobsPerNode) return;
+  if (job_count_ >= kMaxJobCount || job_counts_[voter.node] >= kMaxJobsPerNode) return;
   absl::StatusOr<pb::SegmentPlan> plan =
       PlanSegment(archive_.GetCatalog(), segment, Lsn::FromValue(spec_.target().lsn()));
   if (!plan.ok()) return RecordResult(segment, archive_status_.ok() ? plan.status() : archive_status_);
@@ -131,9 +136,13 @@ void RestoreCoordinator::StartJob(SegmentId segment, const std::vector<ClusterVi
   request.set_copy_id(voter.copy_id);
   *request.mutable_plan() = *std::move(plan);
   segments_[segment].is_running = true;
+  ++job_count_;
   ++job_counts_[voter.node];
   Spawn([this, segment, voter, request = std::move(request)] {
     const absl::Status status = RunNodeJob(environment_.GetNetwork(), voter.address, request, is_finished_).status();
+    const TimePoint deadline = GetTime() + kMaxForeignJobWait;
+    while (absl::IsAborted(status) && !segments_[segment].is_loaded && GetTime() < deadline) Sleep(kMinRoundPeriod);
+    --job_count_;
     --job_counts_[voter.node];
     segments_[segment].is_running = false;
     RecordResult(segment, {status.code(), fmt::format("{}: {}", voter.node, GetMessage(status))});

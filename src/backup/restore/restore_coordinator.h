@@ -71,6 +71,7 @@ class RestoreCoordinator {
   int64_t pin_renewal_time_us_ = 0;
   std::vector<Segment> segments_{spec_.segment_count()};
   std::map<std::string, RpcClient> clients_;
+  size_t job_count_ = 0;
   std::map<std::string, size_t> job_counts_;
   bool is_finished_ = false;
   Event job_finished_;

@@ -49,7 +49,7 @@ std::string FormatSegments(const google::protobuf::RepeatedField<uint32_t>& segm
 }
 
 // Empty if the cluster has no log nodes.
-std::string DescribeLogSegment(const pb::ClusterStatus& cluster) {
+std::string DescribeLogSegment(const pb::ClusterStatus& cluster, bool has_writer) {
   const pb::ClusterStatus::LogSegment& log = cluster.log_segment();
   if (log.voter_count() == 0) {
     const bool is_awaited = std::ranges::any_of(
@@ -58,7 +58,7 @@ std::string DescribeLogSegment(const pb::ClusterStatus& cluster) {
   }
   std::string text = fmt::format("{}/{} voters live", log.live_voter_count(), log.voter_count());
   if (!log.missing_nodes().empty()) text += "; not " + FormatShortList(log.missing_nodes());
-  if (log.is_in_use() == log.should_be_used()) return text;
+  if (!has_writer || log.is_in_use() == log.should_be_used()) return text;
   return fmt::format("{}; {} until the next `hexad switchover`", text,
                      log.is_in_use() ? "drained, but IN USE" : "NOT IN USE");
 }
@@ -98,7 +98,7 @@ void AddWriteRows(const StatusReport& report, std::vector<Row>& rows) {
                               writer->commit_p99_ms(), FormatSize(writer->undurable_bytes()))});
 }
 
-void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
+void AddStorageRows(const pb::ClusterStatus& cluster, bool has_writer, std::vector<Row>& rows) {
   Row counts;
   for (int copy_count = cluster.segments_by_live_copies_size() - 1; copy_count >= 0; --copy_count) {
     if (const uint32_t segment_count = cluster.segments_by_live_copies(copy_count)) {
@@ -108,7 +108,8 @@ void AddStorageRows(const pb::ClusterStatus& cluster, std::vector<Row>& rows) {
   if (cluster.log_only_copy_count() > 0)
     counts.push_back(fmt::format("{} log-only copies", cluster.log_only_copy_count()));
   rows.push_back({"Segments", counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "))});
-  if (std::string log = DescribeLogSegment(cluster); !log.empty()) rows.push_back({"Log segment", std::move(log)});
+  if (std::string log = DescribeLogSegment(cluster, has_writer); !log.empty())
+    rows.push_back({"Log segment", std::move(log)});
 
   Row copies;
   for (const auto& [count, state] :
@@ -222,7 +223,7 @@ std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
   std::vector<Row> summary;
   AddWriteRows(report, summary);
   if (report.IsStorageKnown()) {
-    AddStorageRows(report.GetStorageStatus(), summary);
+    AddStorageRows(report.GetStorageStatus(), FindWriter(report.servers) != nullptr, summary);
   } else {
     summary.push_back({"Segments", "Unknown: " + (report.cluster ? report.cluster->unknown_reason()
                                                                  : "neither etcd nor a controller replies")});
