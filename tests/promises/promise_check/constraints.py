@@ -119,7 +119,8 @@ def read_tables(recorder: Recorder, connection: Connection) -> bool:
         return False
     _, parent_rows, child_rows, ordered_rows, plan_rows, _ = reply.results
     check_rows(recorder, connection.server, parent_rows, child_rows, ordered_rows)
-    recorder.constraint_read_counts["index" if any(LABEL_INDEX in line for [line] in plan_rows) else "scan"] += 1
+    access_path = "index" if any(LABEL_INDEX in line for [line] in plan_rows) else "scan"
+    recorder.check_counts[f"children_by_{access_path}"] += 1
     return True
 
 

@@ -4,6 +4,7 @@ import enum
 import itertools
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -76,7 +77,7 @@ class Recorder:
         self.last_acknowledged: Transaction | None = None
         self.last_token: CommitToken | None = None
         self.last_started_id = NO_TRANSACTION
-        self.constraint_read_counts: Counter[str] = Counter()  # By access path, for the report.
+        self.check_counts: Counter[str] = Counter()  # Of the reads that are verified at once, for the report.
         self._transaction_ids = itertools.count(NO_TRANSACTION + 1)
 
     def record_violation(self, promise: str, kind: str, detail: str) -> None:
@@ -212,6 +213,23 @@ class Recorder:
                 row_counts=row_counts | self._count_entries(connection, reply.results[0]),
             )
         self.history.reads.append(read)
+
+    def read_long_snapshot(self, connection: Connection, wait: Callable[[], object]) -> None:
+        """Reads the heads and a digest of all entries in one snapshot, before and after calling `wait`."""
+        if not (read := self.begin_snapshot(connection)):
+            return
+        self.history.reads.append(read)
+        if (first_reply := self.execute(connection, statements.SELECT_ENTRY_DIGEST)).message:
+            return
+        wait()
+        reply = self.execute(connection, f"{statements.SELECT_ENTRY_DIGEST}; {statements.SELECT_HEADS}; COMMIT")
+        if reply.message:
+            return
+        self.check_counts["long_snapshot"] += 1
+        expected = first_reply.results[0], read.heads
+        actual = reply.results[0], self._parse_heads(connection, reply.results[1], statements.HEAD_ROW_COUNT)
+        if actual != expected:
+            self.record_violation("P4", "changed_snapshot", f"{connection.server} showed {expected}, then {actual}")
 
     def read_final_state(self, connection: Connection, token: CommitToken) -> bool:
         if not self._wait_for_token(connection, token) or not (read := self.read_all_entries(connection)):

@@ -10,7 +10,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
-from . import bulk, constraints
+from . import bulk, constraints, schema_changes
 from .cluster import Cluster
 from .connection import Connection
 from .history import Restore
@@ -72,8 +72,9 @@ def record_restore(source: Cluster, recorder: Recorder, name: str, target_time: 
             # Its contents are as old as a replica's may be.
             connection.is_writer = False
             read = recorder.read_all_entries(connection)
-            is_bulk_table_read = bulk.read_table(recorder, connection, hold_duration=0)
-            if not read or not is_bulk_table_read or not constraints.read_tables(recorder, connection):
+            is_read = bulk.read_table(recorder, connection, hold_duration=0)
+            is_read = is_read and constraints.read_tables(recorder, connection)
+            if not read or not is_read or not schema_changes.read_summary(recorder, connection):
                 raise CheckAborted(f"{name} cannot be read")
         recorder.history.reads.append(read)
         recorder.history.restores.append(Restore(name, target_time - time.time() + time.monotonic()))

@@ -182,7 +182,7 @@ def run_local(seed: int, duration: float, options: RunOptions, output_directory:
     for description in cluster.unexpected_exits:
         workload.recorder.record_violation("process", "unexpected_exit", description)
     workload.recorder.history.violations += audits.check_logs(output_directory)
-    figures["constraint_reads"] = workload.recorder.constraint_read_counts
+    figures["verified_reads"] = workload.recorder.check_counts
     return workload.recorder.history, figures | {"faults": dict(schedule.counts)}
 
 

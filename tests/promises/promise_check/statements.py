@@ -9,6 +9,7 @@ ROWS_PER_HEAD = 3
 HEAD_ROW_COUNT = STREAM_COUNT * ROWS_PER_HEAD
 SELECT_HEADS = "SELECT stream, length, last_id FROM promise_heads"
 SELECT_ENTRIES = "SELECT transaction_id, part, payload FROM promise_entries"
+SELECT_ENTRY_DIGEST = "SELECT count(*), sum(transaction_id), sum(length(payload)) FROM promise_entries"
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 
 # For pipelines. Each affects or returns one row.

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import NamedTuple, TypeVar
 
-from . import bulk, constraints, pipelines, statements
+from . import bulk, constraints, pipelines, schema_changes, statements
 from .connection import Connection
 from .history import BULK_STREAM, STREAM_COUNT, Outcome, Transaction
 from .recorder import CommitToken, Recorder, WriteStyle
@@ -79,7 +79,7 @@ class Workload:
                 reply = connection.execute(message)
             return None if reply.message else reply.results
 
-        schema = f"{statements.format_schema()}; {constraints.SCHEMA}"
+        schema = f"{statements.format_schema()}; {constraints.SCHEMA}; {schema_changes.SCHEMA}"
         results = wait_until(
             lambda: execute_on(None, f"BEGIN; {schema}; COMMIT; SELECT hexad_last_commit_lsn()"),
             self._final_timeout,
@@ -124,6 +124,14 @@ class Workload:
         self._start_client(None, functools.partial(constraints.rebuild_index, self.recorder), 3, timeout=10)
         for server in self._dsns:
             self._start_client(server, self._read_constraint_tables, max_think_time=4, timeout=15)
+        self._start_client(None, self._change_schema, max_think_time=2, timeout=10)
+        increment_counter = functools.partial(schema_changes.increment_counter, self.recorder)
+        for _ in range(2):
+            self._start_client(None, increment_counter, max_think_time=0.1, timeout=10)
+        for server in self._dsns:
+            self._start_client(server, self._read_summary, max_think_time=0.4, timeout=15)
+        for target in (None, list(self._dsns)[-1]):
+            self._start_client(target, self._read_long_snapshot, max_think_time=15, timeout=15)
 
     def get_writer_name(self) -> str:
         """Returns the server that was last seen to be the writer. A proxy's session does not reveal its server."""
@@ -161,7 +169,8 @@ class Workload:
             with closing(connection):
                 is_read = self.recorder.read_final_state(connection, token)
                 is_read = is_read and bulk.read_table(self.recorder, connection, hold_duration=0)
-                return is_read and constraints.read_tables(self.recorder, connection)
+                is_read = is_read and constraints.read_tables(self.recorder, connection)
+                return is_read and schema_changes.read_summary(self.recorder, connection)
 
         token = self.commit_transaction()
         for server in [*self._dsns, None]:
@@ -244,6 +253,10 @@ class Workload:
         transaction = self.recorder.run_transaction(connection, WriteStyle.INDEX_BUILD, [], 1)
         self._follow_write(connection, transaction, generator, disconnect_probability=0.5)
 
+    def _change_schema(self, connection: Connection, generator: random.Random) -> None:
+        transaction = schema_changes.change_schema(self.recorder, connection, generator)
+        self._follow_write(connection, transaction, generator, disconnect_probability=0.5)
+
     def _insert_duplicate(self, connection: Connection, generator: random.Random) -> None:
         reply = self.recorder.insert_duplicate(connection, self.recorder.last_started_id)
         if reply.sqlstate == _READ_ONLY_TRANSACTION:
@@ -268,6 +281,12 @@ class Workload:
 
     def _read_constraint_tables(self, connection: Connection, generator: random.Random) -> None:
         constraints.read_tables(self.recorder, connection)
+
+    def _read_summary(self, connection: Connection, generator: random.Random) -> None:
+        schema_changes.read_summary(self.recorder, connection)
+
+    def _read_long_snapshot(self, connection: Connection, generator: random.Random) -> None:
+        self.recorder.read_long_snapshot(connection, lambda: self._stop_event.wait(generator.uniform(5, 30)))
 
     def _read_heads(self, connection: Connection, generator: random.Random) -> None:
         self.recorder.read_heads(connection)
