@@ -111,7 +111,10 @@ def replace_table(
 
 
 def read_table(recorder: Recorder, connection: Connection, hold_duration: float) -> bool:
-    """Reads all rows by a scan, and through the index if it exists, `hold_duration` after taking the snapshot."""
+    """Reads all rows by a scan, and through the index if it exists, `hold_duration` after taking the snapshot.
+
+    It also counts them with a GROUP BY, which runs on several threads above 4 MB.
+    """
     if not (read := recorder.begin_snapshot(connection)):
         return False
     recorder.history.reads.append(read)
@@ -119,10 +122,15 @@ def read_table(recorder: Recorder, connection: Connection, hold_duration: float)
     reply = recorder.execute(
         connection,
         f"SELECT {statements.BULK_COLUMNS} FROM promise_bulk; "
-        "SELECT transaction_id, part, tag FROM promise_bulk WHERE tag >= '' ORDER BY tag; COMMIT",
+        "SELECT transaction_id, part, tag FROM promise_bulk WHERE tag >= '' ORDER BY tag; "
+        "SELECT transaction_id, count(payload) FROM promise_bulk GROUP BY transaction_id; COMMIT",
     )
+    last_id = get_last_id(read.heads, BULK_STREAM)
     for access_path, rows in zip(["scan", "index"], reply.results):
-        record_rows(recorder, connection, access_path, get_last_id(read.heads, BULK_STREAM), rows)
+        record_rows(recorder, connection, access_path, last_id, rows)
+    if not reply.message:
+        row_counts = {int(transaction_id): int(row_count) for transaction_id, row_count in reply.results[2]}
+        recorder.history.bulk_reads.append(BulkRead(connection.server, time.monotonic(), "group", last_id, row_counts))
     return not reply.message
 
 

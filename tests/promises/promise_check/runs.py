@@ -60,6 +60,7 @@ def draw_cluster_flags(generator: random.Random, options: RunOptions) -> list[st
         "--set=server.min_relayed_node_count=": ["1", "100"],
         "--set=storage.use_page_cache=": ["true", "true", "false"],
         "--set=server.min_forwarded_log_rate=": ["1KiB", "1KiB", "256KiB", "8MiB"],
+        "--set=server.query_thread_count=": ["3"],
     }
     if generator.random() < 0.25:
         # With fewer nodes, almost every relay group has one member.
