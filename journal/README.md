@@ -405,6 +405,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A large commit on slow links refused all writes](bugs/slow_link_blocks_large_commit.md)
 - [On a slow link, one large commit stopped a replica](bugs/slow_link_freezes_replica.md)
 - [Of two concurrent switchovers, one only timed out](bugs/superseded_switchover_waits_for_timeout.md)
+- [A switchover succeeded and kept the drained log nodes in use](bugs/switchover_keeps_drained_log_nodes.md)
 - [After an unknown outcome, a read showed the row as absent, and it committed later](bugs/unknown_outcome_changes_after_read.md)
 - [`hexad_wait_for_lsn` blocked its thread on a deposed writer](bugs/wait_for_lsn_spins_on_deposed_writer.md)
 

@@ -313,6 +313,7 @@ void SwitchOver(ClusterClient& client, const std::string& requested_name) {
     SwitchWriter(client, writer, successor, GetTime() + 30s);
   }
   fmt::print("{} is the writer\n", successor.name);
+  CheckDrainedLogNodesAreUnused(client, GetTime() + 10s);
 }
 
 void AddSwitchoverCommand(CLI::App& app) {

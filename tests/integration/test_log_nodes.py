@@ -37,6 +37,23 @@ def test_cluster_gains_and_loses_log_nodes(create_cluster, start_load):
     load.finish_and_verify()
 
 
+def test_switchover_fails_if_drained_log_nodes_stay_in_use(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, log_nodes=True, settings={"server.silence_timeout": "20s"})
+    wait_for_log_segment(cluster, live_voter_count=9, is_in_use=True)
+    cluster.run_command("node", "drain", "--log-nodes")
+    # Three copies are a read quorum for the successor, but no write quorum for the distribution.
+    stalled_nodes = ["storage-b1", "storage-c1", "storage-c2"]
+    cluster.run_command("local", "pause", *stalled_nodes)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE undistributed (id int)")
+    result = cluster.run_command("switchover", check=False)
+    assert result.returncode == 1 and "commits still use the drained log nodes" in result.stderr, result
+    cluster.run_command("local", "resume", *stalled_nodes)
+    cluster.wait_until_healthy()
+    cluster.run_command("switchover")
+    wait_for_log_segment(cluster, is_in_use=False)
+
+
 def test_log_voters_are_rebuilt_and_replaced(create_cluster, start_load):
     cluster = create_cluster(nodes_per_site=2, log_nodes=True)
     assert cluster.list_names("storage")[6:] == LOG_NODES

@@ -1,5 +1,9 @@
 #include "daemon/admin/switchover.h"
 
+#include <algorithm>
+
+#include "metadata/log_nodes.h"
+#include "protocol/log_segment.h"
 #include "protocol/server_role.h"
 #include "runtime/fiber.h"
 #include "runtime/host/command_error.h"
@@ -58,6 +62,21 @@ void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const P
       throw CommandError("switchover timed out: the role of {} is {}", successor.name, FormatRole(role));
     }
     progress.Report(fmt::format("the role of {} is {}", successor.name, FormatRole(role)));
+  }
+}
+
+void CheckDrainedLogNodesAreUnused(ClusterClient& client, TimePoint deadline) {
+  const absl::StatusOr<metadata::VolumeView> view = client.GetStore().ReadVolume(0, deadline);
+  ThrowIfError(view.status(), "read the new writer's commit path from etcd");
+  if (!view->volume || !view->log_membership || !UsesLogSegment(view->volume->volume_epoch())) return;
+  const auto is_draining = [&](const std::string& name) {
+    const auto node = std::ranges::find(view->nodes, name, &pb::NodeRecord::name);
+    return node != view->nodes.end() && node->is_draining();
+  };
+  if (!metadata::ShouldUseLogSegment(*view->log_membership, is_draining)) {
+    throw CommandError(
+        "commits still use the drained log nodes, because the data nodes lacked part of the log: keep the log nodes "
+        "running, and repeat `hexad switchover` once `hexad status --wait` passes");
   }
 }
 

@@ -15,4 +15,7 @@ std::optional<std::string> ChooseSuccessor(ClusterClient& client, const pb::Serv
 void SwitchWriter(ClusterClient& client, const pb::ServerStatus& writer, const ProcessConfig& successor,
                   TimePoint deadline);
 
+// Throws if commits use the log segment although all of its voters are draining, so that nobody stops them. Suspends.
+void CheckDrainedLogNodesAreUnused(ClusterClient& client, TimePoint deadline);
+
 }  // namespace hexad

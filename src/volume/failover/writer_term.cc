@@ -15,6 +15,8 @@ namespace {
 // In a switchover, how long admitted transactions get to append, and how long they then get to become durable.
 constexpr Duration kAppendGracePeriod = 10ms;
 constexpr Duration kDrainTimeout = 300ms;
+// How long a switchover that ends the use of the log segment then waits for VDL, which no commit waits for.
+constexpr Duration kDistributionTimeout = 3s;
 // The term ends while this many LSNs are left in the epoch.
 constexpr uint64_t kReservedLsnCount = uint64_t{1} << 36;
 
@@ -212,7 +214,7 @@ void WriterTerm::StartSwitchover(const std::string& successor) {
       state_.commit_lsn.WaitFor(log_writer_->GetLastLsn(), GetTime() + kDrainTimeout).IgnoreError();
       // The successor can stop using the log segment only if the nodes have heard that it is empty.
       if (UsesLogSegment(state_.metadata.GetView()->volume->volume_epoch()) && !state_.topology.ShouldUseLogSegment() &&
-          log_writer_->WaitForDistribution(GetTime() + kDrainTimeout)) {
+          log_writer_->WaitForDistribution(GetTime() + kDistributionTimeout)) {
         Sleep(2 * state_.options.heartbeat_period);
       }
     }

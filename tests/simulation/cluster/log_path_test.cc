@@ -478,6 +478,21 @@ TEST_P(LogPathTest, LogSegmentNeedsFourVotes) {
   });
 }
 
+TEST_P(LogPathTest, SwitchoverWaitsForLateDistributionToEndTheUseOfLogNodes) {
+  RunTest([&] {
+    PageEngine& replica = AttachReplica("replica", "b");
+    for (const Machine* node : scenario_->GetLogNodes()) {
+      ASSERT_EQ(scenario_->GetStore().SetNodeDraining(node->name, true, kNoDeadline), absl::OkStatus());
+    }
+    for (Machine* node : ListDataNodes(*scenario_)) node->GetDisk().Stall(1200ms);
+    scenario_->GetOperator().RequestSwitchover(replica.GetMachine());
+    while (IncrementCounter().ok()) Sleep(10ms);
+    ASSERT_TRUE(WaitUntil([&] { return replica.IsPromoted(); }, 5s));
+    EXPECT_FALSE(UsesLogSegment(scenario_->ReadVolume().volume->volume_epoch()));
+    ExpectCurrentCounter(replica);
+  });
+}
+
 TEST_P(LogPathTest, SwitchoverEndsTheUseOfDrainingLogNodes) {
   RunTest([&] {
     PageEngine& replica = AttachReplica("replica", "b");
