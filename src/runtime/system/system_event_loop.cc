@@ -68,7 +68,7 @@ SystemEventLoop& SystemEventLoop::GetCurrentSystemLoop() {
 
 void SystemEventLoop::Post(Task task) {
   if (GetCurrent() == this) {
-    local_tasks_.push_back(std::move(task));
+    (TakeTaskPriority() && !priority_task_ ? priority_task_ : local_tasks_.emplace_back()) = std::move(task);
     return;
   }
   std::unique_lock lock = LockWithSpinning(mutex_);
@@ -111,7 +111,7 @@ void SystemEventLoop::RunForever() {
       PollDescriptors(0);
       last_poll_time = now;
       while (timers_.GetEarliestDeadline() <= now) {
-        timers_.PopEarliestTimer()();
+        RunTask(timers_.PopEarliestTimer());
       }
     } else if (!HasTasks()) {
       busy_time_.store(GetLoad(now).busy_time, std::memory_order_relaxed);
@@ -135,9 +135,15 @@ void SystemEventLoop::RunForever() {
   }
 }
 
+void SystemEventLoop::RunTask(Task task) {
+  task();
+  task = nullptr;
+  while (priority_task_) std::exchange(priority_task_, nullptr)();
+}
+
 void SystemEventLoop::RunTasks(std::vector<Task>& tasks) {
   for (Task& task : tasks) {
-    std::exchange(task, nullptr)();
+    RunTask(std::move(task));
   }
   tasks.clear();
 }
