@@ -35,6 +35,8 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
       loop_(state.rounds_loop) {
+  // Every read waits for this loop, so it should not wait for the time slice of another thread to end.
+  state.environment.ShortenTimeSlice(loop_);
   Spawn(loop_, [this] { RunTimers(); });
 }
 
