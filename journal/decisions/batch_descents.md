@@ -51,6 +51,7 @@ So the goal of a half was **missed**: the gain is 15 to 39%.
 | Seven pivots prefetched at once, all of an inner node's slots, or the second half of a leaf | Within 5% in a server. Without the leaf's slots, descents were 8% slower |
 | A dense array from page id to frame, in front of the page table | No gain: it misses the cache too |
 | A lone key through the batch's code | 7 to 19% slower for the whole row change. One descent is bound by latency, so it keeps the eight-way search |
+| A session yields after it has announced its keys, and one call descends for all sessions that did so. Toggled every 0.2 s in one server, with 4 million accounts | The descents' share fell from 25% to 17%, but the session thread took 3.38 µs for each row change against 3.18: every session's state then has to be loaded twice. Yielding within the first statement: 3.16 against 3.08 |
 | One more field in the write set's row | The limit on a transaction's size counts rows by their size, so 200,000 indexed rows no longer fitted in 64 MiB. The row is packed into 72 bytes again |
 
 The guess was that better prefetching would hide the misses. It hardly did: the descents' share of the time stayed near their share of the instructions.
@@ -64,5 +65,5 @@ Link-time optimization at `-O3`, with higher inlining limits, removed 13% of all
 On separate machines (c4d0b973, one profile at capacity) the descents took 10.6% of the writer's eight cores, and no other function of the engine 0.5%. Zeroing the frames of a cache that was
 still growing took 1.9%, in the background.
 
-Not built: samples of each node's keys beside the page, which on paper save at most a third of a descent and must follow every split; and batching the descents of several
-sessions, which needs the scheduler to run them in groups. Row locks are no limit on separate machines: at most 1% of the commits waited for one.
+Not built: samples of each node's keys beside the page, which on paper save at most a third of a descent and must follow every split.
+Row locks are no limit on separate machines: at most 1% of the commits waited for one.
