@@ -34,3 +34,12 @@ statements without pipelining or preparation, text parameters, scans, joins, `CO
 
 - mold 1.10 reported duplicate symbols, so this link uses GNU ld.
 - The id of a local function depends on the object's path. `-dumpdir` and `-dumpbase` give both compilations one name. ccache is off for them.
+
+## Other statements
+
+The session thread's CPU time in ms, on two clusters side by side, with a table of 200,000 rows of four types. Each is the median of five runs, whose ranges were up to 50% wide. None is slower beyond that.
+
+| | `COPY` | `UPDATE` of half | `CREATE INDEX` | Five filtered scans | `SELECT *` | Sort | Join | `DELETE` of a quarter | 4,000 unprepared reads |
+|---|---|---|---|---|---|---|---|---|---|
+| Without the profile | 182 | 83 | 62 | 233 | 130 | 58 | 192 | 86 | 260 |
+| With it | 178 | 74 | 59 | 237 | 112 | 60 | 195 | 85 | 259 |
