@@ -6,12 +6,15 @@ set(optimized_sources
   engine/btree/snapshot_reader.cc engine/btree/stamp_reset_log.cc engine/btree/tree_planner.cc
   engine/btree/tree_search.cc engine/btree/tree_writer.cc
   engine/cache/atomic_write.cc engine/cache/buffer_pool.cc engine/cache/snapshot_manager.cc engine/cache/undo_log.cc
+  engine/cache/buffer_pool_cells.cc engine/cache/buffer_pool_compact.cc engine/cache/compact_frames.cc
+  engine/cache/frame_pool.cc engine/cache/load_throttle.cc
   engine/locks/lock_reservation.cc engine/locks/row_locks.cc engine/locks/tree_locks.cc
   engine/transaction/deferred_locks.cc engine/transaction/key_prefetcher.cc engine/transaction/session_transaction.cc
   engine/transaction/session_transaction_commit.cc engine/transaction/session_transaction_locks.cc
-  engine/transaction/session_transaction_reads.cc engine/transaction/write_set.cc
-  protocol/redo_operations.cc protocol/slotted_page.cc
-  rpc/channel.cc rpc/session_frame.cc rpc/session_link.cc rpc/session_stream.cc
+  engine/transaction/session_transaction_reads.cc engine/transaction/session_speculative_reader.cc
+  engine/transaction/write_set.cc
+  protocol/partial_page.cc protocol/redo_operations.cc protocol/slotted_page.cc
+  rpc/channel.cc rpc/reply_codes.cc rpc/session_frame.cc rpc/session_link.cc rpc/session_stream.cc
   runtime/synchronization.cc
   server/client_channel.cc server/commit_releaser.cc server/message_reader.cc server/output_queue.cc
   server/parameters.cc server/pipeline_prefetcher.cc server/query_processor.cc
@@ -28,6 +31,7 @@ function(hexad_add_profile_objects name)
   add_library(${name} OBJECT ${optimized_sources})
   target_link_libraries(${name} PRIVATE hexad_server)
   target_compile_options(${name} PRIVATE ${ARGN})
+  target_compile_definitions(${name} PRIVATE HEXAD_PROFILE_GUIDED)
   # GCC derives the profile's path and the ids of local functions from these options, which both libraries share.
   foreach(source IN LISTS optimized_sources)
     file(RELATIVE_PATH relative_path ${PROJECT_SOURCE_DIR}/src ${source})

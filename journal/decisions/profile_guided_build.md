@@ -1,6 +1,6 @@
 # A profile-guided build
 
-**Choice:** the build trains on a simulated server, and compiles 55 sources again with that profile and link-time optimization. Only `hexad` links those objects.
+**Choice:** the build trains on a simulated server, and compiles about 60 sources again with that profile and link-time optimization. Only `hexad` links those objects.
 
 **Problem.** The session threads take over half of the writer's time in [the main job](where_the_time_goes.md). Beside the descents, their profile is flat: about 200 functions, none above 2%.
 
@@ -25,13 +25,15 @@ with the rate that it reached. So three clusters ran at once, with their session
 | Training on a local cluster | The build would need etcd and free ports, and a slow machine would record another profile |
 | **The hot sources only, trained in the simulator** | Chosen. The libraries, the tests and their entries in the compiler cache are unchanged. The build takes about 11 more minutes of CPU, and the training 2.4 s |
 
-The sources are those with 0.15% or more of a session thread's profile that the simulator runs. The linker prefers their objects to the libraries' members.
+The sources are those with 0.15% or more of a session thread's profile that the simulator runs, and those of a cache miss. The linker prefers their objects to the libraries' members.
 
 By default GCC optimizes for size whatever the training ran rarely or never, which would slow other workloads. Three options turn that off. The training also has
 statements without pipelining or preparation, text parameters, scans, joins, `COPY`, large commits, indexes and cache misses.
 
 ## What went wrong
 
+- `[[gnu::flatten]]` follows calls across files at link time. `AnnounceBatch` grew to 82 kB, and with eight more sources its compilation had not ended after two minutes. That probably
+  also stalled the first trials. `HEXAD_FLATTEN` is empty in these objects.
 - mold 1.10 reported duplicate symbols, so this link uses GNU ld.
 - The id of a local function depends on the object's path. `-dumpdir` and `-dumpbase` give both compilations one name. ccache is off for them.
 

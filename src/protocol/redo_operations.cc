@@ -7,6 +7,7 @@
 #include "protocol/operation_writer.h"
 #include "protocol/slotted_page.h"
 #include "runtime/check.h"
+#include "runtime/flatten.h"
 
 namespace hexad {
 namespace {
@@ -205,7 +206,7 @@ bool AreOperationsWellFormed(std::string_view operations) {
 
 absl::Status ApplyRedo(const RedoRecord& record, Page& page) { return ApplyRecord(record, page, nullptr); }
 
-[[gnu::flatten]] absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, OperationWriter& undo) {
+HEXAD_FLATTEN absl::Status ApplyRedoInvertibly(const RedoRecord& record, Page& page, OperationWriter& undo) {
   return ApplyRecord(record, page, &undo);
 }
 

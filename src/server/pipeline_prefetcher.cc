@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/flatten.h"
 #include "runtime/probe.h"
 #include "server/parameters.h"
 
@@ -67,8 +68,8 @@ void PipelinePrefetcher::Reset() {
   RemoveLaterBinds(later_binds_.size());
 }
 
-[[gnu::flatten]] void PipelinePrefetcher::AnnounceBatch(const sql::PreparedStatement& statement,
-                                                        std::span<const sql::Value> parameters) {
+HEXAD_FLATTEN void PipelinePrefetcher::AnnounceBatch(const sql::PreparedStatement& statement,
+                                                     std::span<const sql::Value> parameters) {
   batch_size_ = bind_index_ = 0;
   is_batch_loaded_ = false;
   unresolved_binds_.reset();

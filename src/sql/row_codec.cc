@@ -25,6 +25,7 @@
 
 #include "engine/error.h"
 #include "engine/sql_state.h"
+#include "runtime/flatten.h"
 #include "sql/types/array.h"
 #include "sql/types/conversion.h"
 #include "sql/types/interval.h"
@@ -340,8 +341,8 @@ void ReadRowColumn(TypeId type, std::string_view& row, Value& value) { ReadField
 void SkipRowColumn(TypeId type, std::string_view& row) { SkipField(GetRowEncoding(type), row); }
 
 // Flattened, so that the position in `row` stays in registers.
-[[gnu::flatten]] std::string_view ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
-                                                 std::span<Value> values) {
+HEXAD_FLATTEN std::string_view ReadRowColumns(std::span<const StoredField> fields, std::string_view row,
+                                              std::span<Value> values) {
   for (const StoredField& field : fields) {
     if (field.is_needed) {
       ReadField(field.encoding, row, values[field.column]);

@@ -193,6 +193,7 @@ SessionLink& OpenSessionLink(Environment& environment, MemoryDatabase& database)
   HEXAD_CHECK(server.Listen(environment.GetNetwork(), kPeerAddress).ok());
   pb::OpenProxyLink request;
   request.set_role(pb::ServerRole::WRITER);
+  request.set_accepts_reply_codes(true);
   request.set_max_batch_interval_us(1000);
   request.set_accepts_reply_codes(true);
   Channel& channel = *OpenStream(environment.GetNetwork(), kPeerAddress, request, kNoDeadline).value().release();

@@ -6,6 +6,7 @@
 
 #include "absl/base/dynamic_annotations.h"
 #include "engine/btree/key_order.h"
+#include "runtime/flatten.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
@@ -79,7 +80,7 @@ BatchDescender::KeyHead BatchDescender::LoadCellHead(const Page& node, size_t in
 
 void BatchDescender::AddDescent(Descent& descent) { searches_.emplace_back(descent, LoadHead(descent.key)); }
 
-[[gnu::flatten]] void BatchDescender::RunDescents(BufferPool& pool, LoopIndex loop) {
+HEXAD_FLATTEN void BatchDescender::RunDescents(BufferPool& pool, LoopIndex loop) {
   ABSL_ANNOTATE_IGNORE_READS_BEGIN();
   const size_t search_count = searches_.size();
   if (lists_.size() < 4 * search_count) lists_.resize(4 * search_count);
