@@ -1,5 +1,6 @@
 """The Zipf ledger with a round trip for each statement, whose hot rows stay locked unless locks are deferred."""
 
+import tempfile
 from collections.abc import Iterator
 
 from .context import Context
@@ -8,20 +9,24 @@ from .peer_scenarios import compare_with_peer, run_best_generator
 from .results import Result
 
 LOCKING_CONNECTION_COUNTS = (32, 128)
+PROXY_ROUTES = {"proxy": ["--proxy"], "socket": ["--proxy", "--socket"]}
 DEFERRING_CONNECTION_COUNTS = (512, 2048)
 PEER_CONNECTION_COUNTS = (8, 32)
 
 
 def measure_locking_ledger(context: Context) -> Iterator[Result]:
     """The interactive Zipf ledger, direct and through the proxy (target: the proxy costs at most 20%)."""
-    with context.start_cluster() as cluster:
+    with tempfile.TemporaryDirectory(dir="/tmp") as socket_directory, \
+            context.start_cluster({"proxy.socket_directory": socket_directory}) as cluster:
         for count in LOCKING_CONNECTION_COUNTS:
             cluster.uses_proxy = False
             direct = run_generator(context, cluster, f"direct c={count}", interactive=True, connections=count)
-            cluster.uses_proxy = True
-            proxied = run_generator(context, cluster, f"proxy c={count}", interactive=True, connections=count)
-            proxied.note = f"{proxied.rate / direct.rate:.0%} of direct"
-            yield from (direct, proxied)
+            yield direct
+            for route, flags in PROXY_ROUTES.items():
+                cluster.uses_proxy, cluster.proxy_dsn_flags = True, flags
+                proxied = run_generator(context, cluster, f"{route} c={count}", interactive=True, connections=count)
+                proxied.note = f"{proxied.rate / direct.rate:.0%} of direct"
+                yield proxied
 
 
 def measure_deferred_locks(context: Context) -> Iterator[Result]:

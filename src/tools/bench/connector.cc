@@ -1,7 +1,9 @@
 #include "tools/bench/connector.h"
 
 #include <openssl/crypto.h>
+#include <unistd.h>
 
+#include <tuple>
 #include <utility>
 
 #include "absl/debugging/leak_check.h"
@@ -10,6 +12,9 @@ namespace hexad::bench {
 namespace {
 
 constexpr Duration kProbePeriod = 100ms;
+// A login takes about 10 ms of CPU time. After thousands of connections have ended, the connector's threads would
+// otherwise leave the load threads too little to use the connections that have returned.
+constexpr int kNiceIncrement = 8;
 
 // Each of the 4,096 SCRAM iterations in libpq looks SHA-256 up under a lock of OpenSSL's library context, so threads
 // that share a context spend their time on that lock. The context is never freed: connections outlive their thread.
@@ -53,6 +58,8 @@ absl::Status Connector::GetLastError() {
 
 void Connector::RunAttempts() {
   UsePrivateOpenSslContext();
+  // On Linux this affects only the calling thread.
+  std::ignore = nice(kNiceIncrement);
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return is_stopped_ || !requests_.empty(); });

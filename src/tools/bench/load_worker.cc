@@ -20,9 +20,11 @@ constexpr Duration kStallCheckPeriod = 250ms;
 constexpr Duration kResponseTimeResolution = 10ms;
 // At high rates, operations start in groups, to save wake-ups. The delay counts in their latency.
 constexpr Duration kMinStartTimerInterval = 400us;
-// With many transactions in flight, results are read in groups too. The delay counts in their latency as well.
+// With many transactions in flight, the thread wakes only at intervals, which also count in the latency. They are a few
+// percent of it, because latency is the number in flight divided by the rate.
 constexpr int64_t kMinBusySlotCountForPollDelay = 32;
-constexpr Duration kPollDelayPerBusySlot = 2us;
+constexpr Duration kPollDelayPerBusySlot = 4us;
+constexpr Duration kMaxPollDelay = 1ms;
 // A refusal that lasts this long may come from a writer that is cut off, so the other hosts are tried.
 constexpr Duration kRefusalTimeout = 1s;
 constexpr int64_t kMaxBacklogStepCount = 10'000;
@@ -170,15 +172,15 @@ void LoadWorker::Slot::HandleEvents(uint32_t /*epoll_events*/) {
   }
   pipeline->HandleSocketEvent();
   worker.UpdateSlot(*this);
-  worker.StartDueOperations();
   worker.DelayNextPoll();
+  worker.StartDueOperations();
 }
 
 void LoadWorker::DelayNextPoll() {
   // Between the statements of an interactive transaction, a delay would prolong its locks.
   if (options_.statements_per_sync == 1 || busy_slot_count_ < kMinBusySlotCountForPollDelay) return;
   if (now_ < GetPollDelayEnd()) return;
-  DelayPollingUntil(now_ + std::min(kMinStartTimerInterval, busy_slot_count_ * kPollDelayPerBusySlot));
+  DelayPollingUntil(now_ + std::min(kMaxPollDelay, busy_slot_count_ * kPollDelayPerBusySlot));
 }
 
 void LoadWorker::RequestConnection(Slot& slot) {
@@ -247,9 +249,12 @@ void LoadWorker::StartDueOperations() {
     }
     if (retry_times_.empty() && is_open_loop && next_start_time_ > now_) {
       if (start_timer_ == 0) {
-        start_timer_ = loop_.StartTimer(std::max(next_start_time_, start_timer_time_ + kMinStartTimerInterval), [this] {
+        const TimePoint deadline =
+            std::max({next_start_time_, start_timer_time_ + kMinStartTimerInterval, GetPollDelayEnd()});
+        start_timer_ = loop_.StartTimer(deadline, [this] {
           start_timer_ = 0;
           now_ = start_timer_time_ = loop_.GetClock().GetTime();
+          DelayNextPoll();
           StartDueOperations();
         });
       }

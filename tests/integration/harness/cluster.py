@@ -44,6 +44,7 @@ class Cluster(ClusterDirectory):
         self.connect_timeout_s: int | None = None
         # Sends connections that name no server through the first proxy.
         self.uses_proxy = False
+        self.proxy_dsn_flags = ["--proxy"]
 
     def bring_up(self, *extra_arguments: object) -> None:
         """Creates or restarts the cluster, and waits until it is healthy."""
@@ -99,7 +100,7 @@ class Cluster(ClusterDirectory):
     @property
     def dsn(self) -> str:
         """Finds the writer among all servers."""
-        return self.format_dsn("--proxy") if self.uses_proxy else self.format_dsn()
+        return self.format_dsn(*self.proxy_dsn_flags) if self.uses_proxy else self.format_dsn()
 
     def get_writer_dsn(self) -> str:
         """Has a single host."""
