@@ -211,7 +211,7 @@ TEST(SessionLink, EndsOnAFrameThatBreaksTheProtocol) {
                                     {1, Kind::kCredit, excess_credit},
                                     {1, Kind::kCredit, {}},
                                     {1, Kind::kOpen, {}},
-                                    {1, Kind::kReplies, {"\1", 2}},
+                                    {1, Kind::kReplies, {"\1\0", 2}},
                                     {2, Kind::kOpen, "\xff"},
                                     {1, Kind{200}, {}}}) {
     RunSimulated([&](Environment& environment) {
