@@ -10,6 +10,7 @@ namespace hexad::engine {
 namespace {
 
 constexpr size_t kChunkBytes = size_t{512} << 10;
+constexpr ptrdiff_t kPrefetchDistanceBytes = 96;
 
 }  // namespace
 
@@ -69,6 +70,8 @@ bool EntrySorter<KeySize>::ReadNext(std::string_view& key, std::string_view& val
   value = {key.end(), LoadHeader(top.next.entry).value_size};
   if (value.end() != top.end) {
     top.next = SortItem::FromEntry(value.end());
+    // The processor's own prefetcher follows fewer streams than there are chunks.
+    __builtin_prefetch(value.end() + std::min(kPrefetchDistanceBytes, top.end - value.end()));
   } else {
     top = heap_.back();
     heap_.pop_back();
