@@ -226,7 +226,7 @@ struct DatabaseOptions {
   size_t work_memory_bytes = size_t{256} << 20;
   // Bounds all of those together.
   size_t total_work_memory_bytes = size_t{2} << 30;
-  // Of the threads that run one large GROUP BY at a time. With fewer than two, its session's thread does.
+  // Of the threads that run one large query at a time. With fewer than two, its session's thread does.
   size_t worker_thread_count = 0;
   // For each session: the parse trees that it keeps for later queries of the same shape, and its named statements.
   size_t parse_cache_bytes = size_t{512} << 10;

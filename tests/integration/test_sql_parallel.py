@@ -1,4 +1,4 @@
-"""Requires a GROUP BY that the query threads run to give PostgreSQL's rows, at one snapshot, and to be cancellable."""
+"""Requires what the query threads run to give PostgreSQL's rows, at one snapshot, and to be cancellable."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -35,6 +35,11 @@ QUERIES = [
     "SELECT branch, sum(amount) FROM postings WHERE at >= '2024-01-03' AND at < '2024-01-20' GROUP BY 1",
     "SELECT right(memo, 1), count(*) FROM postings WHERE memo > 'x' AND memo < 'y' GROUP BY 1",
     "SELECT branch, sum(1 / (id - 39000)) FROM postings GROUP BY 1",
+    "SELECT branch, min(total), max(total) FROM (SELECT branch, sum(amount) OVER (PARTITION BY branch ORDER BY id) "
+    "AS total FROM postings WHERE side = 'credit') totals GROUP BY 1",
+    # Its rows are sorted in two passes.
+    "SELECT count(*), sum(id * number), min(memo) FROM (SELECT id, memo, rank() OVER (ORDER BY branch, memo DESC) "
+    "AS number FROM postings) numbered",
     # Its groups exceed the workers' memory.
     "SELECT count(*), sum(n) FROM (SELECT memo, count(*) AS n FROM postings GROUP BY 1) memos",
 ]

@@ -56,8 +56,16 @@ void EntrySorter<KeySize>::AddEntry(std::string_view key, std::string_view value
 }
 
 template <typename KeySize>
+void EntrySorter<KeySize>::TakeEntries(EntrySorter& other) {
+  std::ranges::move(other.sorted_chunks_, std::back_inserter(sorted_chunks_));
+  std::ranges::copy(other.heap_, std::back_inserter(heap_));
+  other.sorted_chunks_.clear();
+  other.heap_.clear();
+}
+
+template <typename KeySize>
 void EntrySorter<KeySize>::StartMerge() {
-  if (!unsorted_entries_.empty()) SortChunk();
+  SortPendingEntries();
   // A sorted array is a heap.
   std::ranges::sort(heap_, [](const ChunkReader& left, const ChunkReader& right) { return left.next < right.next; });
 }

@@ -17,6 +17,12 @@ class EntrySorter {
   static constexpr size_t kEntryOverheadBytes = sizeof(KeySize) + sizeof(uint32_t);
 
   void AddEntry(std::string_view key, std::string_view value);
+  // Sorts the entries that no full chunk has taken yet.
+  void SortPendingEntries() {
+    if (!unsorted_entries_.empty()) SortChunk();
+  }
+  // Moves the entries of `other` here, without copying them. Its pending entries have been sorted.
+  void TakeEntries(EntrySorter& other);
   // Call once, after the last AddEntry.
   void StartMerge();
   // Returns false after the last entry. The views stay valid for as long as the sorter.

@@ -59,6 +59,8 @@ struct SortSpecification {
   // The child gives the same set of rows whenever it is opened, so rows beyond the work memory can wait for a later
   // pass.
   bool is_input_repeatable = false;
+  // Set if workers may sort parts of a repeatable input. The sort then has no bound, and is not stable.
+  CopyPlanner plan_copy;
 };
 NodePointer MakeSort(NodePointer child, SortSpecification specification);
 // Keeps the first row for each value of `key_slots`. If `is_sorted`, equal rows are adjacent.

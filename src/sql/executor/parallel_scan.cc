@@ -118,9 +118,8 @@ class ParallelScan {
 bool TryScanInParallel(const Node& node, const CopyPlanner& plan_copy, Operator& input, Execution& execution,
                        absl::FunctionRef<void(const ScanWorker&)> run_worker) {
   ExecutionContext& context = execution.context;
-  TableScanner* const scanner = input.FindFirstScanner();
-  if (plan_copy == nullptr || scanner == nullptr || !node.free_slots.IsEmpty() ||
-      context.database_options.worker_thread_count <= 1)
+  TableScanner* const scanner = plan_copy == nullptr ? nullptr : input.FindFirstScanner();
+  if (scanner == nullptr || !node.free_slots.IsEmpty() || context.database_options.worker_thread_count <= 1)
     return false;
   TableScanner::Division division = scanner->DivideRows();
   if (division.ranges.empty()) return false;

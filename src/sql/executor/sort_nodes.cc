@@ -1,8 +1,11 @@
 // ORDER BY and DISTINCT.
+#include <atomic>
 #include <random>
 
+#include "runtime/synchronization.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/nodes.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/statements/row_buffer.h"
 #include "sql/types/conversion.h"
 
@@ -26,7 +29,9 @@ struct SortNode : Node {
 // Divides the keys of an input into ranges whose rows fit into the work memory.
 class KeySample {
  public:
-  explicit KeySample(QueryMemory& memory) : stride_bytes_(memory.GetLimitBytes() / kKeysPerLimit + 1), keys_(memory) {}
+  // `limit_bytes` is that of the sort.
+  KeySample(QueryMemory& memory, size_t limit_bytes)
+      : stride_bytes_(static_cast<int64_t>(limit_bytes / kKeysPerLimit + 1)), keys_(memory) {}
 
   void Clear() {
     keys_.Clear();
@@ -40,6 +45,10 @@ class KeySample {
       // An irregular stride cannot follow a period of the input.
       unsampled_bytes_ -= stride_bytes_ / 2 + static_cast<int64_t>(random_() % stride_bytes_) + 1;
     }
+  }
+
+  void AddSample(const KeySample& other) {
+    for (size_t index = 0; index < other.keys_.GetSize(); ++index) keys_.Append(other.keys_[index]);
   }
 
   [[nodiscard]] bool ExceedsPassLimit() const { return keys_.GetSize() > kMaxPassCount * kKeysPerPass; }
@@ -76,7 +85,7 @@ class KeySample {
 class SortOperator final : public UnaryOperator {
  public:
   SortOperator(const SortNode& node, Execution& execution)
-      : UnaryOperator(node, execution), node_(node), sample_(execution.memory) {
+      : UnaryOperator(node, execution), node_(node), sample_(execution.memory, execution.memory.GetLimitBytes()) {
     execution.buffer_gauges.emplace_back(
         [this] { return key_.capacity() + (sorter_ ? sorter_->GetUnchargedBytes() : 0); });
   }
@@ -88,27 +97,12 @@ class SortOperator final : public UnaryOperator {
     if (specification.bound_slot && !IsNull(execution.slots[*specification.bound_slot])) {
       bound = std::get<int64_t>(execution.slots[*specification.bound_slot]);
     }
-    const bool is_sampled = specification.is_input_repeatable && !bound;
     boundaries_.clear();
     next_range_ = 0;
     sample_.Clear();
     sorter_.emplace(execution.context, bound);
-    std::exception_ptr memory_error;
     GetChild().Open();
-    for (uint64_t row_index = 0; ReadKey(); ++row_index) {
-      if (specification.is_stable) AppendBigEndian(row_index, key_);
-      if (sorter_ && !sorter_->IsCandidate(key_)) continue;
-      const std::string_view payload = EncodePayload();
-      if (is_sampled) sample_.AddRow(key_, payload.size());
-      try {
-        if (sorter_) sorter_->AddEntry(key_, payload);
-      } catch (const Error& error) {
-        if (!is_sampled || error.sql_state != std::string_view(sql_state::kOutOfMemory)) throw;
-        memory_error = std::current_exception();
-        sorter_.reset();
-      }
-      if (memory_error && sample_.ExceedsPassLimit()) std::rethrow_exception(memory_error);
-    }
+    if (!TryReadInParallel(std::nullopt)) ReadAllRows(specification.is_input_repeatable && !bound);
     if (sorter_) return sorter_->SortEntries();
     boundaries_ = sample_.ListBoundaries();
     SortNextRange();
@@ -131,6 +125,78 @@ class SortOperator final : public UnaryOperator {
   void RequestReads() override { GetChild().RequestReads(); }
 
  private:
+  // A worker hands its entries over whenever it has this many bytes of them.
+  static constexpr size_t kMaxWorkerBytes = size_t{4} << 20;
+
+  // The first pass. If it `is_sampled`, it discards `sorter_` instead of failing when that is full.
+  void ReadAllRows(bool is_sampled) {
+    std::exception_ptr memory_error;
+    for (uint64_t row_index = 0; ReadKey(); ++row_index) {
+      if (node_.specification.is_stable) AppendBigEndian(row_index, key_);
+      if (sorter_ && !sorter_->IsCandidate(key_)) continue;
+      const std::string_view payload = EncodePayload();
+      if (is_sampled) sample_.AddRow(key_, payload.size());
+      try {
+        if (sorter_) sorter_->AddEntry(key_, payload);
+      } catch (const Error& error) {
+        if (!is_sampled || error.sql_state != std::string_view(sql_state::kOutOfMemory)) throw;
+        memory_error = std::current_exception();
+        sorter_.reset();
+      }
+      if (memory_error && sample_.ExceedsPassLimit()) std::rethrow_exception(memory_error);
+    }
+  }
+
+  // The pass for `range`, or else the first pass. Returns false, having changed nothing, if no workers ran or if the
+  // pass lacked memory.
+  bool TryReadInParallel(std::optional<size_t> range) {
+    FiberMutex mutex;
+    std::atomic<bool> is_full = false;
+    const auto take_entries = [&](Sorter& entries) {
+      entries.SortPendingEntries();
+      const std::scoped_lock lock(mutex);
+      if (!range && !is_full &&
+          sorter_->GetUsedBytes() + entries.GetUsedBytes() > GetExecution().memory.GetLimitBytes()) {
+        is_full = true;
+        sorter_.reset();
+      }
+      if (!is_full) sorter_->TakeEntries(entries);
+    };
+    const auto run_worker = [&](const ScanWorker& worker) {
+      SortOperator part(static_cast<const SortNode&>(worker.node), worker.execution);
+      KeySample sample(worker.execution.memory, GetExecution().memory.GetLimitBytes());
+      Sorter entries(worker.execution.context, std::nullopt);
+      const size_t max_bytes = std::min(kMaxWorkerBytes, worker.execution.memory.GetLimitBytes() / 2);
+      while (worker.open_next_range(part.GetChild())) {
+        while (part.ReadKey()) {
+          if (range && !IsInRange(part.key_, *range)) continue;
+          const std::string_view payload = part.EncodePayload();
+          if (!range) sample.AddRow(part.key_, payload.size());
+          if (is_full) continue;
+          entries.AddEntry(part.key_, payload);
+          if (entries.GetUsedBytes() >= max_bytes) take_entries(entries);
+        }
+      }
+      take_entries(entries);
+      const std::scoped_lock lock(mutex);
+      sample_.AddSample(sample);
+    };
+    try {
+      if (!TryScanInParallel(node_, node_.specification.plan_copy, GetChild(), GetExecution(), run_worker))
+        return false;
+      if (!sample_.ExceedsPassLimit()) return true;
+    } catch (const Error& error) {
+      if (error.sql_state != std::string_view(sql_state::kOutOfMemory)) throw;
+    }
+    if (!range) sample_.Clear();
+    sorter_.emplace(GetExecution().context, std::nullopt);
+    return false;
+  }
+
+  [[nodiscard]] bool IsInRange(std::string_view key, size_t range) const {
+    return (range == 0 || key >= boundaries_[range - 1]) && (range == boundaries_.size() || key < boundaries_[range]);
+  }
+
   // Reads a row of the child, and sets `key_`.
   bool ReadKey() {
     if (!GetChild().ReadRow()) return false;
@@ -144,10 +210,10 @@ class SortOperator final : public UnaryOperator {
   void SortNextRange() {
     const size_t range = next_range_++;
     sorter_.emplace(GetExecution().context, std::nullopt);
-    for (GetChild().Open(); ReadKey();) {
-      if ((range == 0 || key_ >= boundaries_[range - 1]) &&
-          (range == boundaries_.size() || key_ < boundaries_[range])) {
-        sorter_->AddEntry(key_, EncodePayload());
+    GetChild().Open();
+    if (!TryReadInParallel(range)) {
+      while (ReadKey()) {
+        if (IsInRange(key_, range)) sorter_->AddEntry(key_, EncodePayload());
       }
     }
     sorter_->SortEntries();

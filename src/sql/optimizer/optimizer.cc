@@ -60,6 +60,8 @@ std::vector<SortKey> ListWindowOrder(const WindowCall& call) {
   return keys;
 }
 
+bool IsByColumn(const SortKey& key) { return key.expression.kind == kColumn; }
+
 bool IsRepeatable(const Source& source) {
   if (source.kind == Source::Kind::kTable) return source.table->generate_rows == nullptr;
   return (source.kind == Source::Kind::kJoin || source.kind == Source::Kind::kFunctions) &&
@@ -152,6 +154,7 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
   bool is_repeatable = !query.has_side_effects && !query.write && program_.bound_subqueries.empty() &&
                        std::ranges::all_of(query.sources, IsRepeatable);
   JoinPlan plan;
+  CopyPlanner plan_window_sort;
   if (query.is_grouped) {
     const bool depends_on_order = std::ranges::any_of(query.aggregates, DependsOnRowOrder);
     plan.root = PlanGrouping(query, request, is_repeatable);
@@ -160,12 +163,14 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
     std::vector<SortKey> order;
     if (!query.windows.empty()) {
       order = ListWindowOrder(query.windows.front());
+      if (is_repeatable && !is_repeated && std::ranges::all_of(order, IsByColumn)) {
+        plan_window_sort = MakeCopyPlanner(
+            query, [order](NodePointer input, Query&) { return MakeSort(std::move(input), {.keys = order}); });
+      }
     } else if (query.distinct_outputs.empty() || std::ranges::none_of(query.outputs, CallsVolatileFunction)) {
       for (const OutputOrder& item : query.order)
         order.push_back({query.outputs[item.output], item.is_descending, item.are_nulls_first});
-      if (query.limit && (order.empty() || std::ranges::all_of(order, [](const SortKey& key) {
-                            return key.expression.kind == kColumn;
-                          }))) {
+      if (query.limit && std::ranges::all_of(order, IsByColumn)) {
         request.row_limit_slot = bound_slot;
       }
     }
@@ -173,7 +178,7 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
     plan = PlanJoins(query.sources, TakeConditions(query), request);
   }
   plan.is_repeatable = is_repeatable;
-  if (!query.windows.empty()) plan = PlanWindows(std::move(plan), query);
+  if (!query.windows.empty()) plan = PlanWindows(std::move(plan), query, std::move(plan_window_sort));
 
   LimitSpecification limit{std::move(query.offset), std::move(query.limit), bound_slot};
   if (query.includes_ties) {
@@ -243,7 +248,11 @@ NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request, bool is_i
   NodePointer root = PlanExtremeRows(query);
   CopyPlanner plan_copy;
   if (root == nullptr) {
-    if (!request.is_repeated) plan_copy = MakeAggregationPlanner(query, result);
+    if (!request.is_repeated && std::ranges::none_of(query.aggregates, DependsOnRowOrder)) {
+      plan_copy = MakeCopyPlanner(query, [result](NodePointer input, Query& copy) {
+        return PlanAggregation(std::move(input), copy, result, /*is_input_repeatable=*/false, nullptr);
+      });
+    }
     root = PlanJoins(query.sources, TakeConditions(query), request).root;
   }
   VisitExpressionsAfterGrouping(query, [result](Expression& expression) {
@@ -267,17 +276,17 @@ NodePointer Optimizer::PlanAggregation(NodePointer input, Query& query, SlotRang
                        std::move(query.aggregates), result, is_input_repeatable, std::move(plan_copy));
 }
 
-CopyPlanner Optimizer::MakeAggregationPlanner(const Query& query, SlotRange result) const {
-  if (statement_.writes_rows || statement_.locks_rows || std::ranges::any_of(query.aggregates, DependsOnRowOrder))
-    return nullptr;
+CopyPlanner Optimizer::MakeCopyPlanner(const Query& query,
+                                       std::function<NodePointer(NodePointer, Query&)> add_root) const {
+  if (statement_.writes_rows || statement_.locks_rows) return nullptr;
   const std::shared_ptr<const Query> original = CopyParallelClauses(query);
   if (original == nullptr) return nullptr;
-  return [original, result, index_count = program_.context->max_usable_index_count](Program& program) {
+  return [original, add_root = std::move(add_root),
+          index_count = program_.context->max_usable_index_count](Program& program) {
     program.context->max_usable_index_count = index_count;
     BoundStatement statement{.query = CopyParallelClauses(*original)};
     Query& copy = *statement.query;
-    NodePointer input = Optimizer(statement, program).PlanJoins(copy.sources, TakeConditions(copy), {}).root;
-    return PlanAggregation(std::move(input), copy, result, /*is_input_repeatable=*/false, nullptr);
+    return add_root(Optimizer(statement, program).PlanJoins(copy.sources, TakeConditions(copy), {}).root, copy);
   };
 }
 
@@ -310,7 +319,7 @@ NodePointer Optimizer::PlanExtremeRows(const Query& query) {
   return root;
 }
 
-JoinPlan Optimizer::PlanWindows(JoinPlan input, Query& query) {
+JoinPlan Optimizer::PlanWindows(JoinPlan input, Query& query, CopyPlanner plan_first_sort) {
   bool provides_order = false;
   for (std::vector<WindowCall>& remaining_calls = query.windows; !remaining_calls.empty();) {
     std::vector<WindowCall> calls;
@@ -332,9 +341,11 @@ JoinPlan Optimizer::PlanWindows(JoinPlan input, Query& query) {
     input.root = MakeCompute(std::move(input.root), std::move(keys));
     std::vector<SortKey> order = ListWindowOrder(calls[0]);
     if (!order.empty() && !input.is_ordered) {
-      input.root =
-          MakeSort(std::move(input.root), {.keys = std::move(order), .is_input_repeatable = input.is_repeatable});
+      input.root = MakeSort(
+          std::move(input.root),
+          {.keys = std::move(order), .is_input_repeatable = input.is_repeatable, .plan_copy = plan_first_sort});
     }
+    plan_first_sort = nullptr;
     input = {MakeWindow(std::move(input.root), std::move(calls))};
   }
   return {std::move(input.root), provides_order};

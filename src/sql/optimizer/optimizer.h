@@ -63,11 +63,12 @@ class Optimizer {
   // The node sets `result`, one slot for each aggregate.
   static NodePointer PlanAggregation(NodePointer input, Query& query, SlotRange result, bool is_input_repeatable,
                                      CopyPlanner plan_copy);
-  // Returns null unless workers can aggregate the query's rows.
-  [[nodiscard]] CopyPlanner MakeAggregationPlanner(const Query& query, SlotRange result) const;
+  // Returns null unless workers can read the query's rows. `add_root` gets their joins, and the copy of the query.
+  [[nodiscard]] CopyPlanner MakeCopyPlanner(const Query& query,
+                                            std::function<NodePointer(NodePointer, Query&)> add_root) const;
   // Returns null unless indexes give the rows that hold each min and max.
   NodePointer PlanExtremeRows(const Query& query);
-  JoinPlan PlanWindows(JoinPlan input, Query& query);
+  JoinPlan PlanWindows(JoinPlan input, Query& query, CopyPlanner plan_first_sort);
   // Everything after the windows, except LIMIT.
   NodePointer PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots, std::optional<Slot> bound_slot,
                           absl::FunctionRef<NodePointer(NodePointer)> lock_rows);

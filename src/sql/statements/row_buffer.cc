@@ -64,6 +64,13 @@ void Sorter::AppendEntry(std::string_view key, std::string_view payload) {
   ++entry_count_;
 }
 
+void Sorter::TakeEntries(Sorter& other) {
+  budget_.AddBytes(other.GetUsedBytes());
+  other.budget_.Reset();
+  entry_count_ += std::exchange(other.entry_count_, 0);
+  entries_.TakeEntries(other.entries_);
+}
+
 void Sorter::DiscardBeyondLimit() {
   Entries candidates = std::exchange(entries_, {});
   candidates.StartMerge();

@@ -25,6 +25,7 @@ class MemoryBudget {
 
   void AddBytes(size_t byte_count);
   void Reset() { used_bytes_ = 0; }
+  [[nodiscard]] size_t GetUsedBytes() const { return used_bytes_; }
   // What the quota's rounding omits.
   [[nodiscard]] size_t GetUnchargedBytes() const { return used_bytes_ % engine::MemoryCharge::kUnitBytes; }
 
@@ -84,6 +85,10 @@ class Sorter {
   // False if an entry with `key` is already known to lie beyond the limit.
   [[nodiscard]] bool IsCandidate(std::string_view key) const { return !cutoff_key_ || key < *cutoff_key_; }
   void AddEntry(std::string_view key, std::string_view payload);
+  // These two are for sorters without a limit. The second moves the entries of `other`, after it has called the first.
+  void SortPendingEntries() { entries_.SortPendingEntries(); }
+  void TakeEntries(Sorter& other);
+  [[nodiscard]] size_t GetUsedBytes() const { return budget_.GetUsedBytes(); }
   void SortEntries() {
     cutoff_key_.reset();
     entries_.StartMerge();
