@@ -34,5 +34,26 @@ an empty tree as a marker, and a transaction uses the index only if its snapshot
 **Measured** at 80ebba6 on 32 cores, three runs (`scripts/bench index --scale 0.3`): a unique index on 3,000,000 entries, under 25,000 row
 changes/s, takes 1.3 to 1.6 s. That is 1.6 to 1.9 times as fast as PostgreSQL, and the target is 2.
 
-**Open.** The longest time without a commit is 16 to 34 ms, but the p99 latency during the build is 104 to 250 ms. The cause is unknown.
-100,000,000 rows have not been tried.
+## The latency of other commits
+
+In those runs the longest time without a commit was 16 to 34 ms, but the p99 latency during the build was 104 to 250 ms. The loader kept 24 batches of
+512 KiB undurable, and a commit is durable only after everything before it in the log. So each waited for 12 MiB to reach four copies. While others commit,
+a build now keeps four batches in flight. A bulk `COPY` keeps 24, since its own connections would count as others.
+
+3,000,000 entries under 5,000 row changes/s, with the whole cluster on four cores of a busy machine. The versions alternated, twice.
+
+| Batches in flight | p50, ms | p99, ms | Longest pause, ms | Build, s |
+|---|---|---|---|---|
+| 24 | 249, 260 | 445, 442 | 52, 81 | 4.0, 3.6 |
+| 4 | 57, 50 | 171, 147 | 89, 71 | 4.5, 5.6 |
+
+The build takes longer, which is the better trade for a statement whose purpose is not to disturb writers.
+
+## What limits its speed
+
+One thread does everything. In a profile of 3,000,000 entries it spent about 24% on scanning and encoding, 15% on sorting chunks, 25% on merging them, and
+36% on committing leaves. Most of the merge was cache misses, because it reads more chunks than the processor follows. A prefetch lowered the
+thread's time from 1.12, 1.24 and 1.10 s to 1.14, 1.08 and 0.98 s. Above 256 MiB every entry is committed twice.
+
+The [query threads](parallel_queries.md) could scan and sort, which is at most 39%. That was not built: a build renews its snapshot as it
+scans, and the workers share a fixed one.

@@ -49,8 +49,17 @@ Operators allocate from `QueryMemory`, which charges the session's budget. Nothi
 A sort or a grouping that overflows reads its input again instead: the sort once for each range of keys, which it chooses from a sample,
 and the grouping once for each hash partition. The time is quadratic, so there are at most 64 parts. The optimizer allows it only if every
 read gives the same rows, which excludes subqueries: a join's order changes when it switches to its hash table, and with it a `LIMIT`'s rows.
+The plain `ORDER BY` of one table still fails beyond the work memory: the single-table plan has its own sort, and moving every such statement to this one
+would cost the small ones their shared rounds of reads. Falling back when the sort overflows, before its first row, is the next step.
 Every loop that can produce rows without reading a page checks for cancellation. Each recursive step checks the fiber's remaining stack
 (`stack_guard.h`), since a flat list of tables or `WITH` queries becomes a deep tree.
+
+## sqlsmith
+
+Two connections ran for 61 minutes against 09a20cf6, and sent 410,000 statements, of which about half succeeded. No process ended. One statement ran for
+21 minutes despite a timeout of 1 s: `json_agg` as a window function. The JSON parser tested a value's first character with `find_first_of(...) == 0`,
+which searches the whole rest of an array of numbers. Each row then took many seconds, and the deadline is checked every 64 rows after a fast start.
+All eight such tests now look at one character.
 
 ## Functions
 
