@@ -39,6 +39,11 @@ INSERT INTO entries SELECT id + 10, account, amount, 'copy' FROM credits RETURNI
 UPDATE entries SET note = 'large' FROM totals WHERE key = account AND total > 10
 DELETE FROM entries WHERE id IN (SELECT id FROM credits WHERE note = 'copy')
 COPY (SELECT * FROM totals) TO STDOUT
+PREPARE read_total (int) AS SELECT total FROM totals WHERE key = $1; EXECUTE read_total (1)
+BEGIN; DECLARE rows_of_totals CURSOR FOR SELECT * FROM totals ORDER BY 1; FETCH 2 FROM rows_of_totals
+COMMIT
+CREATE VIEW replaced AS SELECT 1 AS n; COMMIT; SELECT n FROM replaced
+DROP VIEW replaced; CREATE TABLE replaced (n int); COMMIT; INSERT INTO replaced VALUES (1); DROP TABLE replaced
 SET TimeZone = 'Pacific/Honolulu'
 SELECT * FROM early
 RESET TimeZone

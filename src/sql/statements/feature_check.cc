@@ -56,11 +56,11 @@ void FeatureChecker::CheckStatement(const ParsedStatement& statement) {
 }
 
 void FeatureChecker::CheckDrop(const ast::Drop& statement) {
-  if (statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE &&
-      statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX)
-    return;
+  const bool drops_relations = statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
+                               statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW;
+  if (!drops_relations && statement.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return;
   for (const QualifiedName name : GetDroppedNames(statement)) {
-    if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) AddChange(Catalog{.key = FindCatalog(name)->key});
+    if (drops_relations) AddChange(Catalog{.key = FindCatalog(name)->key});
   }
 }
 
