@@ -65,7 +65,7 @@ Three wrong assumptions were found within the hour:
 ## Build options: not measured
 
 On the engine alone, `-flto` executed 5% fewer instructions, and 13% fewer with `-O3` and higher inlining limits. A comparison of whole servers with those flags and with profile-guided optimization
-ran out of time while it was building, so no flag was changed. Tests would need `-ffat-lto-objects` and `-fno-lto`, and clang-tidy rejects `--param`.
+ran out of time while it was building, so no flag was changed [until later](profile_guided_build.md). Tests would need `-ffat-lto-objects` and `-fno-lto`, and clang-tidy rejects `--param`.
 The same attempt ran five variants side by side, and printed only two: 3.0, 3.0 and 4.0 µs without the 8 KiB rule, and 3.4, 3.3 and 3.7 without huge pages. That decides nothing.
 
 ## What stands in the way
@@ -74,5 +74,5 @@ The same attempt ran five variants side by side, and printed only two: 3.0, 3.0 
   The proxy and the generator took 3.3 to 3.7 cores there, against the floor's 2.7 to 2.9 without TLS. A session never leaves its proxy thread, so a slow thread's queue grows.
 - **The descents' cache misses** are now the largest item: 10.6% of the writer's machine, where the session loops have 50%. No function of SQL or the protocol has 1%.
 - **A round trip for each statement** still takes about 16 µs for each row change on the busy machine: 20% in the kernel, 16% in descents that nothing overlaps, and 10% in prefetching. Overlapping the descents of
-  different sessions was not tried.
+  different sessions [was slower](batch_descents.md#what-failed) for pipelines.
 - A fiber's stack is on small pages, so each turn misses the TLB. Idle sessions without a stack were not tried.

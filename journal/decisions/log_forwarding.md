@@ -15,7 +15,7 @@ These threads waited for a core twice as long as they ran.
 | Both streams of a site through one relay, which duplicates the frames | 4; 3 | Not built. A stalled relay takes the acknowledgements with it, and the way out is a new TLS connection while commits wait |
 | **A log node subscribes to its peer, as a data node does, and acknowledges to the writer** | 4; 3 | Built. The writer's own stream stays open, so taking over is a resend from the node's SCL. No quorum rule changes |
 | A chain across sites | 2; 2 | Not built: two more hops between sites in each commit, and one stall stops all |
-| The first replica also subscribes to a log node | 3; 2 | Not built. It would hold uncommitted batches, and need the commit LSN and the seal times from a second stream. About 0.4 µs for each row change (calculated) |
+| The first replica also subscribes to a log node | 3; 2 | [Built later](replica_prefetch.md). It would hold uncommitted batches, and need the commit LSN and the seal times from a second stream. About 0.4 µs for each row change (calculated) |
 
 [The manual](../../docs/log_segment.md#forwarding) has the rules. Their reasons:
 

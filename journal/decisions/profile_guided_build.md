@@ -13,6 +13,9 @@ with the rate that it reached. So three clusters ran at once, with their session
 | With the profile and link-time optimization | 2.88; 2.94; 3.10 |
 | And with the two fixes below | 2.80; 2.84; 3.01 |
 
+On a later commit, without the flattening described below, it was 3.01; 3.14; 3.15 against 2.53; 2.66; 2.74. On separate machines the session threads took 2.6 µs at 1,250,000 row changes/s, against 4.2 at 888,000 before.
+That includes other changes, and other hosts.
+
 - With a profile of the sizes, GCC 12 inlines `memcpy` as `rep movsq`. `-mstringop-strategy=libcall` prevents that.
 - It inlined two functions with buffers of 8 KiB into `ApplyRedoInvertibly`, whose other variables then missed the cache on every fiber's stack. A cell that grows now needs no buffer unless its page is compacted.
 
@@ -45,3 +48,8 @@ The session thread's CPU time in ms, on two clusters side by side, with a table 
 |---|---|---|---|---|---|---|---|---|---|
 | Without the profile | 182 | 83 | 62 | 233 | 130 | 58 | 192 | 86 | 260 |
 | With it | 178 | 74 | 59 | 237 | 112 | 60 | 195 | 85 | 259 |
+
+## What stands in the way
+
+- The descents are a fifth of a session thread, and wait for memory. [Larger batches](batch_descents.md#what-failed) did not help.
+- The training has no real volume, so the log's loops (0.5 cores of the writer) and the storage nodes have no profile. The simulated cluster could give them one, for about twice the build time.

@@ -29,7 +29,7 @@ const Node* PrefetchTracker::SelectSource(std::vector<const Node*> candidates, T
 }
 
 void PrefetchTracker::EvaluateSource(TimePoint now) {
-  if (std::exchange(referenced_bytes_, 0) >= std::exchange(sent_bytes_, 0)) {
+  if (3 * std::exchange(referenced_bytes_, 0) >= std::exchange(sent_bytes_, 0)) {
     pause_ = {};
     period_end_time_ = now + kEvaluationPeriod;
     return;
@@ -49,7 +49,9 @@ void PrefetchTracker::HandleReport(const pb::PrefetchedRange& range) {
 
 void PrefetchTracker::WaitForReport(const Batch& batch) {
   if (source_ == nullptr || !IsOwnLogBatch(batch) || end_lsn_ <= missed_lsn_) return;
-  for (const TimePoint deadline = GetTime() + kMaxReportDelay; end_lsn_ < batch.end;) {
+  const TimePoint now = GetTime();
+  const TimePoint deadline = now + std::clamp(now - batch.seal_time, kMinReportTimeout, kMaxReportTimeout);
+  while (end_lsn_ < batch.end) {
     if (report_arrived_.Wait(deadline)) continue;
     RecordProbe("volume.prefetch_report_missed");
     missed_lsn_ = batch.end;

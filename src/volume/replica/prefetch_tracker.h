@@ -16,10 +16,12 @@ namespace hexad::volume {
 // the replica. See journal/decisions/replica_prefetch.md. It belongs to the loop that serves peers.
 class PrefetchTracker {
  public:
-  // A frame waits at most this long for the report of its batches.
-  static constexpr Duration kMaxReportDelay = 5ms;
-  // A source is dropped if most bytes of such a period were sent whole, because the replica then gets them twice. The
-  // next one is named after a pause that doubles with each consecutive failure.
+  // A frame waits for the report of its batches for as long as the last one's commit took, within these limits. Reports
+  // are late when the writer's link is full, which whole batches would make worse.
+  static constexpr Duration kMinReportTimeout = 5ms;
+  static constexpr Duration kMaxReportTimeout = 25ms;
+  // A source is dropped if over three quarters of such a period's bytes were sent whole, because the replica gets those
+  // twice. The next one is named after a pause that doubles with each consecutive failure.
   static constexpr Duration kEvaluationPeriod = 1s;
   static constexpr Duration kMaxPause = 16s;
 

@@ -6,6 +6,7 @@ hexad_add_test(volume_test
     reader/slow_nodes_test.cc
     relay_assignment_test.cc
     replica/forwarding_tree_test.cc
+    replica/prefetch_tracker_test.cc
     replica/redo_backlog_test.cc
     tail_index_test.cc
     writer/availability_test.cc
