@@ -215,9 +215,6 @@ void SessionLink::ExpediteBatch() {
 }
 
 void SessionLink::SendBatches() {
-  // An unpaced link that sends this often carries a rapid exchange, whose next step a sleeping loop would delay.
-  constexpr Duration kMaxPolledSendInterval = 400us;
-  TimePoint previous_send_time;
   while (true) {
     WaitForBatch();
     if (has_ended_) return;
@@ -232,10 +229,7 @@ void SessionLink::SendBatches() {
       ExpectUrgentInput();
     } else if (options_.delays_polling && pacer_.GetNextSendTime() > now) {
       DelayPollingUntil(pacer_.GetNextSendTime());
-    } else if (pacer_.GetNextSendTime() == now && now - previous_send_time < kMaxPolledSendInterval) {
-      ExpectWork(now);
     }
-    previous_send_time = now;
     counters_.frame_count += std::exchange(batch_frame_count_, 0);
     ++counters_.write_count;
     // The receiving fiber then ends the link.
