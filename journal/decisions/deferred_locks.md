@@ -67,7 +67,7 @@ That conclusion was half wrong: a local proxy had `max_spin_duration = 0us`, so 
 
 So the proxy still costs 45%, and pacing is no part of that. The rate is the inverse of a hold, which is a number of round trips, and a proxy doubles the TLS writes and
 reads of each. One write takes 11 µs here, and a direct round trip about 40 (calculated), of which a cost of 20% would allow the proxy only 10 for two writes and two reads.
-Only a cheaper hop, such as a Unix socket to the proxy, or the setting can close that gap.
+Only a cheaper hop, such as a Unix socket to the proxy, or the setting can close that gap. [The socket](client_side.md#a-hot-row-through-the-proxy) later narrowed it.
 
 ## Checks
 

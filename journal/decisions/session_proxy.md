@@ -72,7 +72,7 @@ before any request leaves, so the stages take turns. With several links on one m
 The proxy's time is now 51% kernel, of which 38 points are the `send` to the client, 27% OpenSSL and 15% its own code. So its own
 code has little left to give. Two larger steps were not taken. A TLS record layer of our own would save about 18% (estimated), and
 is not worth its risk. A Unix socket without TLS for clients on the same machine would remove most of the rest on both sides, but
-every benchmark must use TLS.
+every benchmark must use TLS. It was [added later](client_side.md), as an option.
 
 ## Wrong guesses
 
