@@ -330,6 +330,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [What was tried for each known issue of release 0.2.1](bugs/attempts_at_known_issues.md)
 - [Three simulator seeds that fail](bugs/failing_simulator_seeds.md)
+- [The simulator's shadow log missed a cut, and reported a correct page as wrong](bugs/shadow_log_misses_cut_before_etcd_loss.md)
 - [The simulator's fault budget omitted the nodes that an episode declared lost](bugs/fault_budget_omits_declared_loss.md)
 - [Loosened checks and unreliable tests](bugs/loosened_checks.md)
 - [The manual contradicted itself](bugs/manual_contradictions.md)

@@ -62,7 +62,8 @@ void RunFaultRounds(FaultContext& context, FaultSchedule& schedule, FaultModel f
   cluster_operator.RequireConvergence();
   RunLoadWithoutFaults(context.cluster.GetWorkload());
   // These are the defences beyond the fault model. Within it, they would hide a loss of data behind a wait.
-  for (const char* probe : {"recovery.incomplete_log", "storage.copy_diverged", "storage.page_invalid"}) {
+  for (const char* probe : {"recovery.incomplete_log", "replica.unresolved_batch_reference", "storage.copy_diverged",
+                            "storage.page_invalid"}) {
     HEXAD_CHECK(context.simulator.GetProbeCount(probe) == 0, "probe {} ran within the fault model", probe);
   }
   if (fault_model == FaultModel::kBeyond || random.DrawBoolean(0.1)) {

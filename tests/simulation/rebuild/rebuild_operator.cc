@@ -26,6 +26,8 @@ void RebuildOperator::StartEmptyEtcd() {
   spdlog::warn("starting an empty etcd");
   SimulatedKeyValueStore& store = cluster_.GetSimulator().GetKeyValueStore();
   cluster_.GetWorkload().GetDurabilityChecker().SaveMemberships();
+  // A server may be promoted only after the cut that it has published is gone from etcd.
+  cluster_.GetShadowLog().ReadCuts();
   store.RestoreSnapshot({.revision = 1});
   for (const Machine* machine : cluster_.GetMachines()) store.UnblockHost(*machine);
 }
