@@ -54,6 +54,7 @@ The build takes longer, which is the better trade for a statement whose purpose 
 One thread does everything. In a profile of 3,000,000 entries it spent about 24% on scanning and encoding, 15% on sorting chunks, 25% on merging them, and
 36% on committing leaves. Most of the merge was cache misses, because it reads more chunks than the processor follows. A prefetch lowered the
 thread's time from 1.12, 1.24 and 1.10 s to 1.14, 1.08 and 0.98 s. Above 256 MiB every entry is committed twice.
+In a build that spilled, those commits were about half of the thread's time, spread over many small functions.
 
 The [query threads](parallel_queries.md) could scan and sort, which is at most 39%. That was not built: a build renews its snapshot as it
 scans, and the workers share a fixed one.

@@ -23,3 +23,4 @@ which a marker entry avoids in a database that never had a view.
 
 **Found by the tests.** PostgreSQL prints a view's `ORDER BY 1` as the whole expression. Hexad never took two subqueries for equal, so it refused
 `DISTINCT ON ((SELECT ...)) ... ORDER BY (SELECT ...)` in 12 of 30 seeds. Subqueries of one level with equal syntax are now one.
+Under concurrent renames, 3 of 23,814 reads failed with 42P01: the table had got its old name back between two lookups. The search now repeats if the catalog has changed.

@@ -1,6 +1,7 @@
 """Compares views with PostgreSQL's, also after changes of what they depend on, and after a dump and a restore."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -123,6 +124,18 @@ def test_reader_waits_for_rename_of_table(dsns, clients, ledger):
         assert not reader.wait_for_response(0.2)
         clients[0].execute_checked("COMMIT")
         assert reader.receive_response().rows == [("1", "5")]
+
+
+def test_readers_follow_concurrent_renames(dsns, clients, ledger):
+    def rename_table():
+        for old_name, new_name in [("entries", "journal"), ("journal", "entries")] * 200:
+            clients[0].execute_checked(f"ALTER TABLE {old_name} RENAME TO {new_name}")
+
+    with SqlClient(dsns[0]) as reader, ThreadPoolExecutor(1) as executor:
+        renames = executor.submit(rename_table)
+        while not renames.done():
+            assert reader.execute_checked("SELECT * FROM credits") == [("1", "5")]
+        renames.result()
 
 
 def test_drop_of_table_waits_for_new_view(dsns, clients):

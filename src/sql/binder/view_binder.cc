@@ -10,17 +10,23 @@
 namespace hexad::sql {
 
 std::shared_ptr<const Catalog> QueryBinder::LockViewRelation(const ViewReference& reference) {
+  ExecutionContext& context = binder_.GetContext();
   std::string schema = reference.schema;
   std::string name = reference.name;
   while (true) {
     ast::Relation relation = PG_QUERY__RANGE_VAR__INIT;
     relation.schemaname = schema.data();
     relation.relname = name.data();
+    const uint64_t generation = context.catalog.GetGeneration();
     std::shared_ptr<const Catalog> part = binder_.table_resolver_(relation);
     if (part->FindTableByOid(reference.oid) != nullptr) return part;
-    const std::shared_ptr<const Catalog> catalog = binder_.GetContext().catalog.GetWhole();
+    const std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
     const Table* const renamed = catalog->FindTableByOid(reference.oid);
-    if (renamed == nullptr || (renamed->schema == schema && renamed->name == name)) return part;
+    if (renamed == nullptr) return part;
+    // After a schema change, the same name can mean that it was renamed back.
+    if (renamed->schema == schema && renamed->name == name && context.catalog.GetGeneration() == generation)
+      return part;
+    context.transaction.CheckForInterrupt();
     schema = renamed->schema;
     name = renamed->name;
   }
