@@ -54,7 +54,11 @@ TEST(LogPathOutageTest, StalledNodesPauseNoCommitFromTheStartOfASiteOutage) {
 // No site is down, but only four copies of each segment advance, so each stall holds VDL back.
 TEST(LogPathOutageTest, StalledNodePausesNoCommitWhileASiteCatchesUp) {
   const auto script = [](Scenario& scenario) {
+    // Until VDL has passed the missed chunks, the writer would resend them.
+    std::ranges::for_each(scenario.ListNodesInSite("c"), &Machine::Kill);
+    scenario.RunLoad(500ms);
     scenario.StartLaggingSite();
+    ASSERT_GT(scenario.GetSimulator().GetProbeCount("storage.data_chunk_after_hole"), 0);
     scenario.GetMachine("a0").Pause();
     scenario.ExpectUninterruptedCommits(2s, 100ms);
     scenario.GetMachine("a0").Resume();
