@@ -29,12 +29,14 @@ CREATE VIEW correlated AS SELECT (SELECT max(amount) FROM entries WHERE account 
 CREATE VIEW hidden AS WITH journal AS (SELECT 1 AS id) SELECT e.x, e.y FROM entries e (x, y) JOIN journal ON x = journal.id
 CREATE VIEW relations AS SELECT relname FROM pg_class WHERE oid = 'entries'::regclass
 CREATE VIEW constants AS VALUES (1, 'a'), (2, NULL) UNION ALL SELECT * FROM (SELECT 3, 'c' AS c) s (a, b)
+CREATE VIEW documents AS SELECT row_to_json(e)::text AS entry, name FROM entries e (x) JOIN accounts a ON a.id = account
 CREATE VIEW nothing AS SELECT FROM entries
 READ VIEWS
 SELECT * FROM summary s (x) JOIN credits ON credits.account = x WHERE public.credits.amount > 1
 WITH entries AS (SELECT 1), credits AS (SELECT 2) SELECT * FROM totals
 SELECT id, (SELECT count(*) FROM credits WHERE credits.account = a.id) FROM accounts a
 SELECT row_to_json(t) FROM totals t
+SELECT row_to_json(t), to_jsonb(e.*), row_to_json(s) FROM totals t (a), entries e (b, c), (SELECT 1 AS one) s (d)
 INSERT INTO entries SELECT id + 10, account, amount, 'copy' FROM credits RETURNING *
 UPDATE entries SET note = 'large' FROM totals WHERE key = account AND total > 10
 DELETE FROM entries WHERE id IN (SELECT id FROM credits WHERE note = 'copy')
@@ -87,6 +89,7 @@ ALTER SEQUENCE numbers RENAME TO counter
 ALTER VIEW totals RENAME COLUMN total TO amount
 ALTER TABLE credits RENAME note TO remark
 READ VIEWS
+DROP VIEW documents
 ALTER VIEW journal RENAME TO other
 ALTER VIEW counter RENAME TO other
 ALTER VIEW IF EXISTS absent RENAME TO other

@@ -327,8 +327,10 @@ std::optional<Expression> Binder::BindRowAsJson(const ast::Node& node) {
   if (!marker) return std::nullopt;
   CountNodes(2 * entry.table->columns.size());
   std::vector<Expression> operands = MakeList(ImportValue(std::move(*marker), *level, *scope_));
+  // The row of a relation has that relation's type, which column aliases do not rename.
+  const Table& row_type = entry.source != nullptr ? *entry.source : *entry.table;
   for (size_t index = 0; index < entry.table->columns.size(); ++index) {
-    const std::string& column_name = entry.table->columns[index].name;
+    const std::string& column_name = row_type.columns[index].name;
     RejectFeatureIf(column_name.find('\0') != std::string::npos, "a composite value");
     operands.push_back(MakeConstant(TypeId::kText, column_name));
     operands.push_back(ImportValue(entry.GetValue(index), *level, *scope_));
