@@ -42,6 +42,20 @@ std::string EncodeFrame(uint8_t session_id, Kind kind, std::string_view payload 
   return frame + static_cast<char>(session_id) + static_cast<char>(kind) + std::string(payload);
 }
 
+// The most data that the complete frames of `input` can carry.
+size_t ComputeMaxDataBytes(std::string_view input, bool is_server) {
+  // BindComplete, NoData and the tag of an INSERT.
+  constexpr size_t kMaxBytesPerReplyCode = 26;
+  size_t total_bytes = 0;
+  for (uint32_t size = 0; ConsumeFixed(input, size) && size <= input.size(); input.remove_prefix(size)) {
+    const absl::StatusOr<SessionFrame> frame = ParseSessionFrame(input.substr(0, size));
+    if (!frame.ok()) break;
+    if (frame->kind == Kind::kData) total_bytes += frame->payload.size();
+    if (frame->kind == Kind::kReplies && !is_server) total_bytes += frame->payload.size() * kMaxBytesPerReplyCode;
+  }
+  return total_bytes;
+}
+
 // Returns the bytes that it has read.
 size_t EchoInput(Stream& session) {
   size_t total_bytes = 0;
@@ -80,7 +94,7 @@ bool RunLink(std::string_view input, bool is_server) {
   const absl::Status status = link.Run();
   EXPECT_EQ(link.GetSessionCount(), 0);
   EXPECT_TRUE(simulation::WaitUntil([&] { return running_count == 0; }, 1s));
-  EXPECT_LE(delivered_bytes, input.size());
+  EXPECT_LE(delivered_bytes, ComputeMaxDataBytes(input, is_server));
   EXPECT_TRUE(absl::IsUnavailable(status) || absl::IsInvalidArgument(status)) << status;
   return absl::IsUnavailable(status);
 }
