@@ -40,6 +40,9 @@ The closed loop did 1,244,000 row changes/s before (1,241,000 to 1,448,000), 1,2
 - **Reply codes** shorten the replies to a twelve-statement transaction from about 305 bytes to 21, with the frame's header (calculated). LZ4 was not used: it would compress several sessions' data
   together under TLS, so that packet sizes tell one user about another's secrets. For that reason requests stay as they are, at 119 bytes for each row change.
 
+On separate machines, with 600 nodes and 4,096 connections, two runs each did 961,000 and 864,000 row changes/s with TLS, and 1,254,000 and 1,275,000 with the socket (371cd54).
+At 750,000/s with TLS, each client machine's proxy took 1.1 cores and its generator 1.6. The median was 12.6 ms, and that of `hexad_proxy_reply_seconds` between 8 and 12.3.
+
 | Also considered | Result |
 |---|---|
 | Prefetching the `SSL` object, its `BIO` and libpq's connection | 2 to 9% slower, side by side on a busy machine. The cipher contexts are opaque, and cannot be prefetched |
