@@ -10,8 +10,6 @@ namespace hexad::storage {
 namespace {
 
 constexpr int kOverloadPollsPerPeriod = 50;
-// Indexing this much redo takes about 0.3 ms.
-constexpr size_t kPartBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -40,20 +38,6 @@ absl::Status ChunkIngester::IngestChunks(std::string_view chunks) {
   if (!store_.GetOptions().is_log_node) RecordProbe("storage.data_chunk_after_hole");
   gossip_.RepairIncompleteCopies();
   return absl::OkStatus();
-}
-
-absl::Status ChunkIngester::IngestChunksInParts(std::string_view chunks) {
-  const Epoch epoch = store_.GetEpochs().GetEpoch();
-  while (chunks.size() > 2 * kPartBytes) {
-    std::string_view rest = chunks;
-    while (chunks.size() - rest.size() < kPartBytes) HEXAD_RETURN_IF_ERROR(ConsumeChunk(rest).status());
-    HEXAD_RETURN_IF_ERROR(IngestChunks(chunks.substr(0, chunks.size() - rest.size())));
-    chunks = rest;
-    RecordProbe("storage.frame_ingested_in_parts");
-    Yield();
-    if (store_.GetEpochs().GetEpoch() != epoch) return absl::FailedPreconditionError("the node is in a later epoch");
-  }
-  return IngestChunks(chunks);
 }
 
 // If the quorum needs these chunks, every session may be waiting for them, and no later chunk reveals the hole.

@@ -20,9 +20,6 @@ class ChunkIngester {
   // Discards the chunks if the node is overloaded or has no disk space. The caller has checked the epoch (I8). Does
   // not suspend.
   absl::Status IngestChunks(std::string_view chunks);
-  // The same for chunks that no commit waits for. It lets reads run between the parts of a large frame, and fails if
-  // the epoch changes meanwhile.
-  absl::Status IngestChunksInParts(std::string_view chunks);
 
  private:
   absl::Status RequestChunksFromPeers(std::string_view chunks);

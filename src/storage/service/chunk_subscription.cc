@@ -78,8 +78,7 @@ absl::Status ChunkSubscription::ReceiveFrames() {
     }
     forwarder.ForwardBatches(epoch_, LogForwarder::Sender::kLogNode, frame.chunks);
     distributor_.AddLogBatches(frame.chunks);
-    HEXAD_RETURN_IF_ERROR(store_.GetOptions().is_log_node ? ingester_.IngestChunks(frame.chunks)
-                                                          : ingester_.IngestChunksInParts(frame.chunks));
+    HEXAD_RETURN_IF_ERROR(ingester_.IngestChunks(frame.chunks));
     frames_.emplace_back(wal.GetAppendPosition(), frame.delivered_lsn);
     if (wal.GetAppendPosition() == wal.GetDurablePosition()) store_.NotifyChange();
   }

@@ -202,25 +202,6 @@ TEST_P(LogDistributionTest, SparesGetNothingWhileEveryLinkIsSlow) {
   });
 }
 
-TEST_P(LogDistributionTest, NodeIngestsALargeFrameInParts) {
-  configuration_.volume.max_batch_bytes = size_t{512} << 10;
-  RunTest([&] {
-    const uint64_t takeover_count = GetProbeCount("volume.distribution_takeover");
-    RedoTransaction transaction;
-    std::string contents(4000, '\0');
-    for (PageIndex index = 0; index < 50; ++index) {
-      for (char& byte : contents) byte = static_cast<char>(random_.DrawIndex(256));
-      PageEngine::AddPage({static_cast<SegmentId>(index % segment_count_), 1 + index}, contents, transaction);
-    }
-    ASSERT_EQ(writer_->Commit(transaction, 1s), absl::OkStatus());
-    const Lsn commit_lsn = writer_->GetOldestSnapshot();
-    RunCommits(500ms);
-    EXPECT_GT(GetProbeCount("storage.frame_ingested_in_parts"), 0);
-    EXPECT_GE(FetchLowestScl(ListDataNodes()), commit_lsn);
-    EXPECT_EQ(GetProbeCount("volume.distribution_takeover"), takeover_count);
-  });
-}
-
 TEST_P(LogDistributionTest, WriterBuildsNoChunksWhileDistributorsDeliverThem) {
   RunTest([&] {
     Scenario::CutPower(scenario_->GetControllers());
