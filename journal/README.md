@@ -48,6 +48,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The log segment on separate machines](decisions/log_segment_on_separate_machines.md)
 - [Distribution by log nodes](decisions/log_distribution.md)
 - [The writer builds and resends only the chunks that a node needs](decisions/selective_chunks.md)
+- [The tail of replica reads with log nodes](decisions/replica_read_tail.md)
 - [The writer's work outside its sessions: forwarding, and deferred chunks](decisions/log_forwarding.md)
 - [Where a failover's pause goes](decisions/failover_pause.md)
 - [Where the main job's time goes](decisions/where_the_time_goes.md)

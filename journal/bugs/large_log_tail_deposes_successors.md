@@ -29,8 +29,23 @@ distributed their inherited log (`CountFailedEpochs`). A first failover is uncha
 
 Tests: `SuccessorsThatPause*StopDeposingEachOther`, which model the silence as a pause of 4 s. Not repeated at 600 nodes.
 
-## Open
+## The read
 
-The read and the silence remain, so such a failover can still take three or four recoveries
-(KnownIssue.FailoverReadsWholeUndistributedLog covers the read). Next: profile a promotion with a tail of 1 GiB, move
-that work off the lease's loop, and let a current replica keep the undistributed batches instead of reading them again.
+| Option | Verdict |
+|---|---|
+| Open at the readable LSN, and read the rest afterwards, as the design proposed | Not built. A replica does not know the exact chain ends there, and the tracker, the log's resends and admission all need the batches in order |
+| Read from several log nodes at once | Not built: the successor's link still needs seconds |
+| **Replicas retain the log above VDL** | Built. The writer's heartbeat carries VDL. The log copies still decide the cut, so no quorum rule changes. A replica can use 1 GiB more during a stall, as it would as the writer |
+| The same, with VDL in the lease | Rejected: every replica would grow by 1 GiB while etcd is down |
+
+The recovery also concatenated the whole tail on the lease's loop, split it again, and decoded it twice. It now makes each batch once, and yields after each MiB.
+
+| A kill during a stall in an outage, one run each | Reading the tail | The pause |
+|---|---|---|
+| 30 nodes on four busy cores, 840,000 records: before; after | 687; 185 ms | 1.26; 0.95 s |
+| 600 nodes on an idle machine of 32 cores, 10 s at 250,000 row changes/s: after | 233 ms | 0.52 s |
+
+That is about 90 ns for each record, or 1 s for 1 GiB (calculated), against 7 to 22 s. What remains is decompressing and decoding on one thread. A replica could keep each batch's
+previous chunk ends as it applies it, at a cost on every commit.
+
+Test: `UndistributedLogTest.ReplicaRetainsItAndReadsNoneInItsRecovery`. A successor that attached after VDL had stopped still reads everything (KnownIssue.FailoverReadsWholeUndistributedLog).

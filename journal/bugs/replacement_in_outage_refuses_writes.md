@@ -8,7 +8,7 @@ membership from etcd before the learner's next status, and still had `COPY_FILLI
 The writer evaluates that every 100 ms, hence the duration.
 
 The first guess, that a voter is unusable until its first acknowledgement, was wrong: one that has reported nothing counts. Three simulated versions passed, because the status always beat etcd,
-and so did two stalls of 19 s among 102 real nodes. Delaying the learner's replies by a second reproduces the message exactly. What delayed them on the cluster is not known.
+and so did two stalls of 19 s among 102 real nodes. Delaying the learner's replies by a second reproduces the message exactly. A later cluster's logs confirm it: the refusal named the learner, and began 84 ms after its promotion. What delayed the status there is not known.
 
 **Fix.** A copy that has installed a membership in which it votes is never filling, so that status is outdated for any voter. Only `COPY_FAILED` makes one unusable.
 

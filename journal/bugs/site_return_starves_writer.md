@@ -45,7 +45,7 @@ Each of 600 nodes then gets 11,750 records/s. Thirty real nodes with 40 copies e
 A node with full segments would fetch 280 MB of deltas instead, or 15,000 requests of 16 chunks, which the throttles admit in at most a minute (calculated). A stall of 10 s during the outage
 holds about 0.5 GB above VDL, of the 1 GiB at which writes wait. One of 20 s reaches that limit.
 
-## What remains, with a stalled node (open)
+## What remains, with a stalled node
 
-`scripts/bench outage --nodes 600` also keeps one node stalled. There the return paused commits for 11.2 s while urgent copies were paced, and since then for 2.9 s and 0.04 s. In the second of those runs
-the writer counted running nodes as unreachable, without a failover. Overload of the one machine is a guess; no profile was taken.
+`scripts/bench outage --nodes 600` also keeps one node stalled. There the return paused commits for 11.2 s while urgent copies were paced, and then for 2.9 s, with refusals, and 0.04 s. The refusals were
+[a misreported timeout](queued_handshake_timeout_counts_as_reset.md). Since that fix, two returns paused commits for 0.97 and 0.02 s, and refused nothing. Both halved the rate for about 5 s.

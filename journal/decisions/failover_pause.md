@@ -23,6 +23,13 @@ the proxy's logs give the times since `kill -9`. Two kills, after the first chan
   and nothing else, so the sockets close first. On four busy cores, peers noticed after 16 and 69 ms instead of 57 and 102. It does not help if both are killed, as by the OOM killer.
   A thread with a private descriptor table would need a second way to detect an exit, and may itself be the one that frees the memory.
 
-## Not built
+- **A stalled relay hid the writer's exit.** It keeps its group's streams open, so with a site down segment 0 could lack a read quorum without one, and the successor waited for the lease: 1.67 s in the simulator,
+  against under 0.5. The check now asks the log nodes, which have no relays (`KilledWriterIsReplacedWithinHalfASecondDuringAStallInAnOutage`).
+- **Replicas followed the successor of a silent writer 1.3 to 1.5 s late,** because they were connecting to the old one. At 750,000 row changes/s that exceeds the backlog of 64 MiB, and would cost every cache (calculated).
+  The attempt now ends when etcd shows another epoch.
+- [Replicas retain the undistributed log](../bugs/large_log_tail_deposes_successors.md#the-read), and [etcd's return is noticed sooner](../bugs/etcd_election_restarts_writer_timeout.md).
 
-A successor that reads only the log above its own position. The whole read is under 38 ms here. It matters after a long stall in a site outage, when up to 1 GiB is above VDL.
+## What stands in the way
+
+With the writer's site cut off, the pause was 1.87 s at 600 nodes, and 1.73 to 1.93 s in four runs at 30. `writer_timeout` is 1.5 s of that, and the recovery took under 25 ms at 30 nodes. The rest is two polls of etcd and
+the clients' logins. A shorter timeout would depose writers that their hosts merely pause.
