@@ -81,3 +81,5 @@ The rest is sleep: the longer round trip outlasts the polling, so proxy and serv
 
 The attempt was to keep polling while an unpaced link sends more often than every 400 µs (in the history, as "Poll during a rapid exchange on an unpaced session link"). One TLS connection's statement
 fell from a median of 104 µs to 76. But 32 Zipf connections on four cores did 10,400 and 9,600 row changes/s, against 12,000 and 14,900, so it was reverted. It was not tried with idle cores.
+
+With 2 ms between sites the hop does not matter: 32 connections did 5,550 row changes/s directly and 5,960 through the proxy with TLS, in one run of 3 s each.
