@@ -31,6 +31,7 @@ hexad_add_library(engine
     cache/load_throttle.cc
     cache/old_version_cache.cc
     cache/page_allocator.cc
+  cache/page_load.cc
     cache/snapshot_manager.cc
     cache/undo_log.cc
     locks/advisory_locks.cc

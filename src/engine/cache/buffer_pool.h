@@ -135,6 +135,8 @@ class BufferPool {
     std::vector<Frame*> committed_partial_frames;
     // Receives the reads of all compact frames. Volume::StartRead writes a page only just before its callback.
     std::unique_ptr<Page> result_page;
+    // Those of its cells that have yet to enter their compact frames.
+    std::vector<std::pair<Frame*, CompactCell>> arrived_cells;
     // Moving averages over the requests for one cell. The first includes the second.
     double whole_page_share = 0;
     double upgrade_share = 0;
@@ -156,7 +158,9 @@ class BufferPool {
   void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
   // Returns false if the cell should be read into an ordinary frame.
   bool TryStartCompactLoad(PageId page_id, const CellQuery& query, LoopIndex loop);
-  void FinishCompactLoad(Frame& compact, bool is_valid);
+  void FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop);
+  void StoreArrivedCells(LoopIndex loop);
+  void StoreCell(Frame& compact, CompactCell cell, LoopIndex loop);
   // Returns true if one of the pages had a compact frame.
   bool WaitForReads(std::span<const PageId> page_ids, const CallContext& context);
   // Returns the page's frame, after expanding a compact one whose cell will not do for `query`, or for the whole page.

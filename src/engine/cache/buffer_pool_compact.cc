@@ -15,36 +15,61 @@ bool BufferPool::TryStartCompactLoad(PageId page_id, const CellQuery& query, Loo
   LoopState& state = states_[loop];
   state.cell_read_count.Add(1);
   if (state.result_page == nullptr) state.result_page = std::make_unique<Page>();
-  // A callback with more than two pointers would be allocated.
-  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *state.result_page,
-                    [this, frame](bool is_valid) { FinishCompactLoad(*frame, is_valid); });
+  // A callback of more than 16 bytes would be allocated.
+  auto finish_load = [this, index = static_cast<uint32_t>(frames_.GetFrameIndex(*frame)),
+                      loop = static_cast<uint32_t>(loop)](bool is_valid) {
+    FinishCompactLoad(frames_.GetFrame(index), is_valid, loop);
+  };
+  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *state.result_page, finish_load);
   return true;
 }
 
-void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid) {
+void BufferPool::StoreArrivedCells(LoopIndex loop) {
+  // Each cell's load is two dependent processor cache misses away, and those of different cells overlap.
+  constexpr size_t kPrefetchDistance = 4;
+  std::vector<std::pair<Frame*, CompactCell>>& cells = states_[loop].arrived_cells;
+  for (size_t index = 0; index < cells.size() + kPrefetchDistance; ++index) {
+    if (index < cells.size()) {
+      frames_.GetTable().PrefetchBucketToWrite(cells[index].first->GetPageId());
+      CompactFrames::PrefetchLoad(cells[index].first);
+    }
+    if (index < kPrefetchDistance) continue;
+    auto& [compact, cell] = cells[index - kPrefetchDistance];
+    StoreCell(*compact, std::move(cell), loop);
+  }
+  cells.clear();
+}
+
+void BufferPool::StoreCell(Frame& compact, CompactCell cell, LoopIndex loop) {
   const PageId page_id = compact.GetPageId();
-  frames_.GetTable().PrefetchBucketToWrite(page_id);
-  CompactFrames::PrefetchLoad(&compact);
   PageLoad& load = *compact.load.load();
-  const LoopIndex loop = load.loop;
-  const Page& page = *states_[loop].result_page;
+  std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  load.cell.emplace(std::move(cell));
+  const bool is_awaited = load.HasWaiter();
+  const LoadWaiters waiters = std::exchange(load.waiters, {});
+  const LoadWaiters upgrade_waiters = std::exchange(load.upgrade_waiters, {});
+  const bool needs_upgrade = load.needs_upgrade;
+  std::unique_ptr<OwnedCellQuery> upgrade_query = std::move(load.upgrade_query);
+  lock.unlock();
+  NotifyWaiters(waiters);
+  if (needs_upgrade) StartRequestedUpgrade(page_id, std::move(upgrade_query), upgrade_waiters, loop);
+  if (is_awaited) return;
+  // A lookahead continues from what the cache has.
+  Frame* const frame = frames_.TryAllocateFrame(loop);
+  frame == nullptr ? frames_.GetCompactFrames().DiscardCell(page_id, loop) : ExpandCell(page_id, *frame, loop);
+}
+
+void BufferPool::FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop) {
+  LoopState& state = states_[loop];
+  const Page& page = *state.result_page;
   if (is_valid && IsPartialPage(page)) {
     RecordProbe("engine.compact_cell_read");
-    std::unique_lock lock = frames_.GetTable().LockPage(page_id);
-    load.cell.emplace(page);
-    const bool is_awaited = load.HasWaiter();
-    const LoadWaiters waiters = std::exchange(load.waiters, {});
-    const LoadWaiters upgrade_waiters = std::exchange(load.upgrade_waiters, {});
-    const bool needs_upgrade = load.needs_upgrade;
-    std::unique_ptr<OwnedCellQuery> upgrade_query = std::move(load.upgrade_query);
-    lock.unlock();
-    NotifyWaiters(waiters);
-    if (needs_upgrade) StartRequestedUpgrade(page_id, std::move(upgrade_query), upgrade_waiters, loop);
-    if (is_awaited) return;
-    // A lookahead continues from what the cache has.
-    Frame* const frame = frames_.TryAllocateFrame(loop);
-    return frame == nullptr ? frames_.GetCompactFrames().DiscardCell(page_id, loop) : ExpandCell(page_id, *frame, loop);
+    PrefetchLine(&compact);
+    if (state.arrived_cells.empty()) EventLoop::GetCurrent()->Post([this, loop] { StoreArrivedCells(loop); });
+    state.arrived_cells.emplace_back(&compact, page);
+    return;
   }
+  const PageId page_id = compact.GetPageId();
   Frame* const frame = is_valid ? frames_.TryAllocateFrame(loop) : nullptr;
   if (frame == nullptr) {
     FinishLoad(compact, /*is_valid=*/false);

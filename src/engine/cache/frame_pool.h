@@ -25,6 +25,7 @@ class FramePool {
   // Frames from this index on have never been used.
   [[nodiscard]] size_t GetInitializedFrameCount() const { return initialized_frame_count_; }
   Frame& GetFrame(size_t index) { return frames_[index]; }
+  [[nodiscard]] size_t GetFrameIndex(const Frame& frame) const { return frames_.GetIndex(frame); }
   // The same as `*frame.page`, without reading the frame.
   [[nodiscard]] const Page& GetPage(const Frame& frame) const { return pages_[frames_.GetIndex(frame)]; }
   // Brings a frame, which may be null, and its page's header into the processor's cache, to be written.

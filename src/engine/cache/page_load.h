@@ -54,6 +54,10 @@ struct OwnedCellQuery {
 // A read that fills or upgrades a frame. The loop that began it ends it. Other loops reach it through Frame::load,
 // under PageTable::LockPage.
 struct PageLoad {
+  // A thread reuses the memory that it has freed last, which is still in its processor cache.
+  static void* operator new(size_t bytes);
+  static void operator delete(void* memory);
+
   // A waiter that was cancelled no longer shares its entry.
   [[nodiscard]] bool HasWaiter() const {
     const auto is_waiting = [](const auto& waiter) { return waiter.use_count() > 1; };

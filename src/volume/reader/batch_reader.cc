@@ -88,7 +88,7 @@ void BatchReader::StartRead(PageId page_id, const std::optional<CellQuery>& quer
     caller.pending_reads.GetLoop().Post([this, &caller] { QueueReads(caller.unqueued_reads); });
   }
   Read& read = caller.unqueued_reads.emplace_back(ReadTicket(), page_id, min_snapshot, 0, StoredQuery(query), nullptr);
-  read.ticket = caller.pending_reads.AddRead(read.query, page, std::move(callback));
+  read.ticket = caller.pending_reads.AddRead(query, page, std::move(callback));
 }
 
 BatchReader::Caller& BatchReader::GetCurrentCaller() {

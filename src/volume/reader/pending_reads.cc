@@ -26,9 +26,9 @@ bool BuildPage(const ReadResult& result, const std::optional<CellQuery>& query, 
 
 }  // namespace
 
-StoredQuery::StoredQuery(const std::optional<CellQuery>& query) : is_cell_read_(query.has_value()) {
+void StoredQuery::AssignQuery(const std::optional<CellQuery>& query) {
+  is_cell_read_ = query.has_value();
   if (!query) return;
-  // InlinedVector::assign copies byte by byte.
   key_.resize(query->key.size());
   std::ranges::copy(query->key, key_.data());
   may_insert_ = query->may_insert;
@@ -48,15 +48,16 @@ void DeliverReads(std::span<ReadDelivery> deliveries) {
   }
 }
 
-ReadTicket PendingReads::AddRead(const StoredQuery& query, Page& page, Volume::ReadCallback callback) {
+ReadTicket PendingReads::AddRead(const std::optional<CellQuery>& query, Page& page, Volume::ReadCallback callback) {
   if (free_slot_indexes_.empty()) {
     free_slot_indexes_.push_back(slots_.size());
     slots_.emplace_back();
   }
   const uint32_t slot_index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
+  if (!free_slot_indexes_.empty()) PrefetchLineToWrite(&slots_[free_slot_indexes_.back()]);
   Slot& slot = slots_[slot_index];
-  slot.query = query;
+  slot.query.AssignQuery(query);
   slot.page = &page;
   slot.callback = std::move(callback);
   return {this, slot_index, slot.generation};

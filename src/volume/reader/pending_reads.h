@@ -31,7 +31,10 @@ struct ReadTicket {
 class StoredQuery {
  public:
   StoredQuery() = default;
-  explicit StoredQuery(const std::optional<CellQuery>& query);
+  explicit StoredQuery(const std::optional<CellQuery>& query) { AssignQuery(query); }
+
+  // Faster than operator=, which copies byte by byte.
+  void AssignQuery(const std::optional<CellQuery>& query);
 
   [[nodiscard]] std::optional<CellQuery> GetQuery() const {
     return is_cell_read_ ? std::optional(CellQuery{{key_.data(), key_.size()}, may_insert_}) : std::nullopt;
@@ -65,7 +68,7 @@ class PendingReads {
   // From any thread.
   [[nodiscard]] EventLoop& GetLoop() const { return loop_; }
 
-  ReadTicket AddRead(const StoredQuery& query, Page& page, Volume::ReadCallback callback);
+  ReadTicket AddRead(const std::optional<CellQuery>& query, Page& page, Volume::ReadCallback callback);
 
  private:
   friend void DeliverReads(std::span<ReadDelivery> deliveries);
