@@ -54,6 +54,14 @@ copies as a full node has, one run on a busy machine gave 0.22 writes, 23 MB/s a
 What remains in the main loop is not work for each record. In a profile on a busy machine, system calls were 51% of the process: 29% submit the 1,000 WAL writes and 5,700 direct reads of each second,
 and 18% sleep and wake between them. Building and appending the chunks was 3%. So the last 7% would need fewer syncs or cached reads, which the benchmark's load rules out.
 
+### Repeated, with skewed and append-only loads
+
+[The manual](../../docs/performance.md#one-node-of-a-large-ledger) has the figures of eafbba63's code. 9943ee9's benchmark got the three load options, so both write records of 64 bytes. CPU fell by 40% in the median run,
+and by 47% in the quietest. An append-only load, which writes almost no pages, takes 21 to 25 µs of the main loop for each record in both releases. So that is the cost of the load's own syncs and reads, and the rest fell from 29 µs to 7.
+
+**A false regression.** Append-only first wrote 0.05 to 0.10 pages for each record and 18 to 20 MB/s, against 0.02 and 6 to 8. Delta files were not the cause: `--no-deltas` wrote as many. Only the new benchmark scales `redo_memory` down,
+here to 16 MB, and with `--redo-memory 1024` it wrote 0.02 and 8 MB/s. With the real age of 60 s and 16 GiB, it wrote 0.01 and 4 MB/s with and without delta files.
+
 ## Long snapshots
 
 Held redo goes to delta files, but stays in memory. So a snapshot of over 60 s may hold 70% of the redo memory, which is below the 75% at which
@@ -82,4 +90,23 @@ Beyond that, a snapshot is [pinned](pinned_snapshots.md).
 | Idle | 3,000,000 | 129 MB | 0.55 s | 340 MB | 0.44 s |
 
 Extrapolated from the first two rows, with all of the difference put down to the pages, 52,000,000 pages take 3.4 s, so a node with 400 GB listens and votes after about 4.4 s, besides its calls to etcd. That is a long extrapolation,
-and a WAL of 1 GiB would add up to 3 s. Deltas load at 0.85 GB/s on the main loop, so with 16 GiB the last copy serves reads only after about 20 s more. The target of 5 s is therefore **met for votes at best, and missed for reads**.
+and a WAL of 1 GiB would add up to 3 s. Deltas load at 0.85 GB/s on the main loop, so with 16 GiB the last copy serves reads only after about 20 s more. With one thread, the target of 5 s was therefore **met for votes at best, and missed for reads**.
+
+### On several threads
+
+Each copy's page indexes and delta files are now read on a transfer loop. The deltas go into a private index, which then replaces the copy's, so the main loop only allocates blocks. One run each.
+
+| Machine; threads | Pages | WAL | Recovery | Deltas in memory; on disk | Loading them |
+|---|---|---|---|---|---|
+| Idle; 1 | 3,000,000 | 90 MB | 0.46 s | 892 MB; 514 MB | 1.06 s |
+| Idle; 8 | 3,000,000 | 137 MB | 0.43 s | 1,067 MB; 615 MB | 0.32 s |
+| Busy, with a shared disk; 4 | 1,500,000 | 110 MB | 0.34 s | 379 MB; 218 MB | 0.18 s |
+| The same | 6,000,000 | 137 MB | 0.58 s | 1,651 MB; 955 MB | 1.34 s |
+
+A run with 9,000,000 pages on the idle machine exceeded its time limit while it created them. In the steady state a node has at most 2.8 records for each page, so one with 400 GB has 9.2 GB in memory and 5.3 GB of files.
+
+- With eight threads, 3.3 GB/s gives 2.8 s, and 5.1 s for 16 GiB. The recovery is mostly the WAL, and the indexes of 52,000,000 pages add about 0.5 s (calculated from 3.1 s on one thread). That is about 4 s, or 6.
+- The two busy rows extrapolate to 10 s: 8 s for the deltas, and 2 to 3 for the recovery.
+
+**What stands in the way** is the disk: 6.1 GB in 4.5 s needs 1.4 GB/s, and 16 GiB of redo needs 2.4. The idle run read 1.9 GB/s. To read less, a miss would have to find its page's records without loading them all, and they
+are in hundreds of files in LSN order. That needs an index in each file and a read of several for each miss, so it was not built. Meanwhile other copies serve the reads.

@@ -35,7 +35,10 @@ three alternating runs. The sums at the old snapshot equalled that of its start.
 | The second | 165 to 206 | 77 to 114 |
 | At a new snapshot, just afterwards | 84 to 122 | 71 to 82 |
 
-The first scan has 0.61 to 0.80 of a new snapshot's speed, so the target of a half is met there. The effect on commits was not measured, nor was a table that takes over half of the cache.
+The first scan has 0.61 to 0.80 of a new snapshot's speed, so the target of a half is met there. A table that takes over half of the cache was not measured.
+
+**Commits.** One verified run of the large ledger at 10,000 row changes/s, on a busy machine, with a snapshot from second 15 to 84. Each second's p99 was 22 to 47 ms before it, 13 to 45 in its first eight seconds,
+7 to 93 during the rest, and 7 to 16 in the eight after its end. Nothing was refused. An effect below that noise would not show.
 
 **An hour, with default settings.** 6249e1ec on six nodes of a busy machine, at 1,000 row changes/s. A report began on each of two replicas. The writer was killed after ten minutes, which promoted
 one of them, and the other was paused for 10 s after twenty. All 28 later scans returned the first one's result, the last at 3,682 s, and the load was verified. Without this cache they took up to five times as long as at a new snapshot.

@@ -46,4 +46,4 @@ At 250,000 row changes/s about 23,000 keys are in flight. In a ledger of 780,000
 - The throttle counted a cell as a whole frame once 12% of the reads took whole pages, although splits and admissions to the cache do not grow with the keys in flight. That rule now applies to upgrades only.
 - Results reach a session's loop once for each turn of a read loop, and not once for each node's reply.
 
-Not built: a partial frame for two keys. The stored cell count would tell the second key's index, but every user of partial frames assumes one key, and a ledger of 40 TB has no such collisions.
+A partial frame for two keys [came later](cold_row_cost.md#two-keys-in-a-partial-frame).
