@@ -165,8 +165,8 @@ Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
     loader.CheckPageLimit(required_page_count);
     // Without missing pages, only the estimate of new ones may have been too low.
     const bool is_evicted = !failure->missing_pages.empty() || required_page_count <= estimated_page_count;
-    if (++failure_count == kMaxUnpinnedFailureCount ||
-        (is_evicted && loader.IsLargeForCache(std::max(estimated_page_count, required_page_count)))) {
+    const size_t frame_count = loader.GetLoadedLeafCount() + std::max(estimated_page_count, required_page_count);
+    if (++failure_count == kMaxUnpinnedFailureCount || (is_evicted && loader.IsLargeForCache(frame_count))) {
       loader.StartPinning();
     }
     for (const PageId page_id : failure->missing_pages) pool_.PrefetchPage(page_id, loop);

@@ -30,6 +30,9 @@ class PageLoader {
   [[nodiscard]] bool IsPinned(Frame* frame) const { return pinned_frames_.contains(frame); }
   // True if a few commits that each need `page_count` frames would evict each other's pages.
   [[nodiscard]] bool IsLargeForCache(size_t page_count) const;
+  // The leaves that a large commit has had to load, in all of its attempts.
+  void AddLoadedLeaves(size_t leaf_count) { loaded_leaf_count_ += leaf_count; }
+  [[nodiscard]] size_t GetLoadedLeafCount() const { return loaded_leaf_count_; }
 
   // Both suspend. The second overlaps the loads.
   void LoadPage(PageId page_id);
@@ -54,6 +57,7 @@ class PageLoader {
   InterruptibleMutex& large_commit_mutex_;
   bool is_large_attempt_ = false;
   bool is_pinning_ = false;
+  size_t loaded_leaf_count_ = 0;
   absl::flat_hash_set<Frame*> pinned_frames_;
 };
 

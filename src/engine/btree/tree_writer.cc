@@ -197,6 +197,7 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     write.hint = LeafHint(leaf, SearchCells(leaf.GetPage(), write.key));
     if (std::exchange(previous_leaf_id, leaf.GetFrame().GetPageId()) != leaf.GetFrame().GetPageId()) ++leaf_count;
   }
+  if (reservation && writes.size() >= kMinLargeCommitLeafCount) loader.AddLoadedLeaves(leaf_count);
 }
 
 size_t TreeWriter::LocateCachedLeaves(std::span<TreeWrite> writes, LoopIndex loop) {

@@ -104,6 +104,35 @@ TEST_F(CommitWaitsTest, LoadsAllPartialLeavesThatItSplitsAtOnce) {
   });
 }
 
+TEST_F(CommitWaitsTest, PinsItsLeavesOnceOtherReadsHaveEvictedThem) {
+  RunTest([&] {
+    constexpr uint64_t kLeafCount = 100;
+    LoadLeaves(tree, 2000);
+    storage->SetReadHook([](PageId) {
+      Sleep(5ms);
+      return absl::OkStatus();
+    });
+    const auto transaction = writer->Begin();
+    for (uint64_t row = 0; row < kLeafCount * kRowsPerLeaf; ++row) transaction->Put(tree, MakeKey(2 * row), "changed");
+    std::atomic<bool> has_committed = false;
+    std::deque<BackgroundCall> readers;
+    for (uint64_t first_index = 0; first_index < 100; ++first_index) {
+      readers.emplace_back([&, first_index] {
+        for (uint64_t index = first_index; !has_committed; index += 100) {
+          GetValue(*writer->Begin(), tree, MakeLeafKey(2 * kLeafCount + index % 1800));
+          Sleep(1ms);
+        }
+      });
+    }
+    Sleep(100ms);
+    const uint64_t restart_count = CountRestarts();
+    EXPECT_EQ(GetSqlState([&] { transaction->Commit(); }), "00000");
+    has_committed = true;
+    for (BackgroundCall& reader : readers) EXPECT_EQ(reader.WaitForSqlState(), "00000");
+    EXPECT_LE(CountRestarts() - restart_count, 2);
+  });
+}
+
 TEST_F(CommitWaitsTest, RefusesAnOversizedCommitAfterReadingAtMostOneCacheOfLeaves) {
   RunTest([&] {
     LoadLeaves(tree, 2000);
