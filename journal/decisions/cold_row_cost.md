@@ -17,7 +17,7 @@ So 250,000 needs 13% less time or latency, and 500,000 half of the CPU time. No 
 ## Relays on different hosts
 
 A group's read relay was the first node that it read from, and its append relay the first by name. Neighbouring names share a machine. One storage machine of two cores sent 44 MB/s, or three relays' worth, and its tunnel waited
-2.5 cores; the median sent 1.2. `AssignRelays` now gives each relay the host that has fewest. One machine cannot show the gain.
+2.5 cores; the median sent 1.2. `AssignRelays` now gives each relay the host that has fewest. Its own gain was not measured.
 
 That exposed a stall in `ReadsSurviveTheStallOfEachRelay`, whose paused node had always been the relay. Beyond the budget a hedge waited 16 times the 98th percentile, which one stalled node's late replies raise to 200 ms:
 3.2 s, unless the relay's timeout ended the wait. The limit is now 300 ms, or 32 times the median, which only a general slowdown raises.
@@ -50,6 +50,15 @@ Six data nodes and nine log nodes on four cores of a busy machine, with 5,000,00
 | The writer's µs | 163 to 258 | 193 to 213 | 166 to 217 |
 
 The bytes halve. The machine's noise hides any change in CPU time, so the gain of compacting at the commit is **unmeasured**.
+
+**At 600 nodes on separate machines,** with 2,048 connections and a backup. The two rows are from different machines and sizes, and include other changes to the writer. Figures are for each row change.
+
+| Build | Accounts; entries; cache | Row changes/s; p99 | The floor | The writer's µs | Whole leaves | Bytes of replies |
+|---|---|---|---|---|---|---|
+| 09a20cf6 | 100,000,000; 50,000,000; 128 MiB | 210,000; 197 ms | 332,000 | 20.7 | 0.033 | 429 |
+| 94d9fb79, without the last two items; three runs of 6 s | 70,000,000; 35,000,000; 80 MiB | 225,000 (220,000 to 260,000); 180 ms | 419,000 | 16.8 | 0.009 | 238 |
+
+So the cost fell, but the rate barely rose: 2,048 connections at a median of 92 ms allow no more. The target of 250,000 is **missed**.
 
 ## What stands in the way
 
