@@ -49,3 +49,7 @@ holds about 0.5 GB above VDL, of the 1 GiB at which writes wait. One of 20 s rea
 
 `scripts/bench outage --nodes 600` also keeps one node stalled. There the return paused commits for 11.2 s while urgent copies were paced, and then for 2.9 s, with refusals, and 0.04 s. The refusals were
 [a misreported timeout](queued_handshake_timeout_counts_as_reset.md). Since that fix, two returns paused commits for 0.97 and 0.02 s, and refused nothing. Both halved the rate for about 5 s.
+
+With 102 nodes on four shared cores, `perf record` of the 7 s around a return shows no idle core. The handshake threads take 35% of the samples, against 5% before, and libcrypto 34%. So the
+returning nodes' connections take the cores of the writer and the log nodes, which separate machines do not share: there the longest pause was 78 ms. TLS session resumption would not help, since most
+peers have never met. A lower priority for the nodes' handshakes was not tried, because a failover waits for them.

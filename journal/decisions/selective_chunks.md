@@ -24,6 +24,12 @@ So a site that is down costs the writer nothing: the closed loop did 760,000 to 
 | Build nothing in advance | Rejected: 200 returning nodes would decode 10 s of log in one turn of a network thread |
 | Send nothing to a returning site until its nodes have subscribed | Not built. It would save up to 150 bytes for each row change for 6 s, but a new writer's nodes look the same, and there commits need the chunks |
 
+**Result.** With these changes and others (371cd54), the same cluster held 750,000 row changes/s for five minutes, with a site down for 255 s, stalls, and the site's return. No write was refused, and the longest pause was 78 ms.
+The changes' own gains were not measured separately.
+
+**What remains.** In 77 healthy seconds under load, a distributor lagged three times, and the writer took over for about 2 s each: 350 to 420 bytes sent for each row change instead of 190, and 0.3 to 1 core more.
+A longer `max_distribution_lag` might avoid that, and was not tried.
+
 ## After a failover
 
 An inherited batch goes only to the copies that have not acknowledged it. A batch also completes before the last third of the streams has connected, which left those nodes with holes.
