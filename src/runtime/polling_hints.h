@@ -1,4 +1,4 @@
-// Hints for how the current loop waits for work, and orders it. The simulator's loops ignore them.
+// Hints for how the current loop waits when it has no work. The simulator's loops ignore them.
 #pragma once
 
 #include "runtime/clock.h"
@@ -15,18 +15,7 @@ inline constexpr Duration kMaxPolledInterval = 1ms;
 // after that, even if its recent idle periods were long. The latest time counts.
 void ExpectWork(TimePoint time);
 
-// While this lives, the first task that the loop posts to itself runs as soon as the present task or timer ends, ahead
-// of the queued ones. Its fiber must not suspend meanwhile.
-class TaskPriorityScope {
- public:
-  TaskPriorityScope();
-  ~TaskPriorityScope();
-  TaskPriorityScope(const TaskPriorityScope&) = delete;
-  TaskPriorityScope& operator=(const TaskPriorityScope&) = delete;
-};
-
 // For implementations of EventLoop.
-bool TakeTaskPriority();
 TimePoint GetPollDelayEnd();
 TimePoint GetWorkExpectationTime();
 

@@ -34,9 +34,6 @@ void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
     if (TrySendWithoutSuspending()) return;
     if (!barrier.needs_leadership && !engine_.IsSatisfied(barrier) && releaser_->TryAddQueue(*this)) return;
   }
-  // The sender can start a round or write at once, so it need not wait for the statements of the loop's other sessions.
-  std::optional<TaskPriorityScope> priority;
-  if (barrier.needs_leadership || engine_.IsSatisfied(barrier)) priority.emplace();
   sender_event_.Notify();
 }
 

@@ -68,7 +68,7 @@ SystemEventLoop& SystemEventLoop::GetCurrentSystemLoop() {
 
 void SystemEventLoop::Post(Task task) {
   if (GetCurrent() == this) {
-    (TakeTaskPriority() && !priority_task_ ? priority_task_ : local_tasks_.emplace_back()) = std::move(task);
+    local_tasks_.push_back(std::move(task));
     return;
   }
   std::unique_lock lock = LockWithSpinning(mutex_);
@@ -111,7 +111,7 @@ void SystemEventLoop::RunForever() {
       PollDescriptors(0);
       last_poll_time = now;
       while (timers_.GetEarliestDeadline() <= now) {
-        RunTask(timers_.PopEarliestTimer());
+        timers_.PopEarliestTimer()();
       }
     } else if (!HasTasks()) {
       busy_time_.store(GetLoad(now).busy_time, std::memory_order_relaxed);
@@ -135,15 +135,9 @@ void SystemEventLoop::RunForever() {
   }
 }
 
-void SystemEventLoop::RunTask(Task task) {
-  task();
-  task = nullptr;
-  while (priority_task_) std::exchange(priority_task_, nullptr)();
-}
-
 void SystemEventLoop::RunTasks(std::vector<Task>& tasks) {
   for (Task& task : tasks) {
-    RunTask(std::move(task));
+    std::exchange(task, nullptr)();
   }
   tasks.clear();
 }

@@ -55,8 +55,6 @@ class SystemEventLoop final : public EventLoop {
 
   void ControlEpoll(int operation, int descriptor, uint32_t epoll_events, PollHandler* handler);
   [[noreturn]] void RunForever();
-  // Also runs the tasks that `task` posts in a TaskPriorityScope.
-  void RunTask(Task task);
   void RunTasks(std::vector<Task>& tasks);
   [[nodiscard]] bool HasTasks() const;
   // Returns whether any descriptor was ready.
@@ -78,8 +76,6 @@ class SystemEventLoop final : public EventLoop {
   TimerQueue timers_;
   std::vector<Task> local_tasks_;
   std::vector<Task> running_tasks_;
-  // Empty between tasks and timers.
-  Task priority_task_;
   TimerState timer_state_;
   // Raised by each idle period that spinning covered or might have covered, and lowered most by a spin that failed.
   TimePoint next_stack_release_time_;

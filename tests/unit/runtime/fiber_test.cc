@@ -2,7 +2,6 @@
 #include <stdexcept>
 
 #include "runtime/fiber_stack.h"
-#include "runtime/polling_hints.h"
 #include "unit/runtime/test_support.h"
 
 namespace hexad {
@@ -18,28 +17,6 @@ TEST_F(FiberTest, SleepNeverEndsEarly) {
       SleepUntil(deadline);
       EXPECT_GE(GetTime(), deadline);
     });
-  });
-}
-
-TEST_F(FiberTest, APriorityTaskPrecedesQueuedTasks) {
-  CreateEnvironment().RunFiber([] {
-    EventLoop& loop = *EventLoop::GetCurrent();
-    std::string order;
-    const auto post_tasks = [&] {
-      loop.Post([&] { order += 'a'; });
-      {
-        const TaskPriorityScope priority;
-        loop.Post([&] { order += 'b'; });
-        loop.Post([&] { order += 'c'; });
-      }
-      Yield();
-    };
-    Yield();
-    post_tasks();
-    // A timer resumes the fiber outside any task.
-    Sleep(1ms);
-    post_tasks();
-    EXPECT_EQ(order, "bacbac");
   });
 }
 
