@@ -15,7 +15,7 @@ namespace {
 
 // Probes overlap, so that a read waits for little more than one round trip, but each costs four messages and wake-ups.
 constexpr size_t kMaxPendingProbeCount = 4;
-constexpr Duration kMinOverlapInterval = 100us;
+constexpr Duration kMinOverlapInterval = 200us;
 // Under write load, a longer round trip shows a distant or busy network, so probes no longer overlap.
 constexpr Duration kMaxOverlappedRoundTripBesideBatches = 1ms;
 // A probe goes to the other voters too after two round trips, and at least this long.
