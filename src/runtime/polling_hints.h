@@ -15,13 +15,6 @@ inline constexpr Duration kMaxPolledInterval = 1ms;
 // after that, even if its recent idle periods were long. The latest time counts.
 void ExpectWork(TimePoint time);
 
-// The next task that this loop posts to itself runs as soon as the current one ends, ahead of those already queued.
-void PrioritizeNextTask(bool is_prioritized);
-bool TakeTaskPriority();
-
-// An experiment's switch, from the file that HEXAD_VARIANTS names.
-int GetVariant(int index);
-
 // For implementations of EventLoop.
 TimePoint GetPollDelayEnd();
 TimePoint GetWorkExpectationTime();

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/polling_hints.h"
-
 namespace hexad::server {
 
 LoopBalancer::Placement LoopBalancer::AddConnection() {
@@ -59,8 +57,7 @@ size_t LoopBalancer::MeasureNeededCount(TimePoint now) {
     is_saturated |= utilization >= kSaturatedUtilization;
   }
   if (is_saturated) return loops_.size();
-  const double target = GetVariant(0) == 0 || GetWorkExpectationTime() < now - 10ms ? kTargetUtilization : GetVariant(0) / 100.0;
-  return std::min(static_cast<size_t>(total_utilization / target) + 1, loops_.size());
+  return std::min(static_cast<size_t>(total_utilization / kTargetUtilization) + 1, loops_.size());
 }
 
 }  // namespace hexad::server

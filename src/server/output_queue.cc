@@ -34,9 +34,7 @@ void OutputQueue::Seal(const engine::OutputBarrier& barrier) {
     if (TrySendWithoutSuspending()) return;
     if (!barrier.needs_leadership && !engine_.IsSatisfied(barrier) && releaser_->TryAddQueue(*this)) return;
   }
-  PrioritizeNextTask(GetVariant(4) != 0 && (barrier.needs_leadership || engine_.IsSatisfied(barrier)));
   sender_event_.Notify();
-  PrioritizeNextTask(false);
 }
 
 void OutputQueue::MarkUrgent() {

@@ -7,7 +7,6 @@
 #include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
-#include "runtime/polling_hints.h"
 #include "runtime/processor.h"
 #include "runtime/spin_lock.h"
 
@@ -19,14 +18,14 @@ constexpr size_t kMinGroupedWaiterCount = 16;
 }  // namespace
 
 void Watermark::Raise(uint64_t value) {
-  std::unique_lock lock = GetVariant(6) != 0 ? LockWithSpinning(mutex_) : std::unique_lock(mutex_);
+  std::unique_lock lock = LockWithSpinning(mutex_);
   if (is_aborted_ || value <= GetValue()) return;
   value_.store(value, std::memory_order_release);
   WakeWaiters(std::move(lock), value);
 }
 
 void Watermark::Abort() {
-  std::unique_lock lock = GetVariant(6) != 0 ? LockWithSpinning(mutex_) : std::unique_lock(mutex_);
+  std::unique_lock lock = LockWithSpinning(mutex_);
   is_aborted_ = true;
   WakeWaiters(std::move(lock), std::numeric_limits<uint64_t>::max());
 }
@@ -60,7 +59,7 @@ void Watermark::WakeWaiters(std::unique_lock<std::mutex> lock, uint64_t last_val
 
 absl::Status Watermark::WaitFor(uint64_t value, TimePoint deadline) {
   if (GetValue() >= value) return absl::OkStatus();
-  std::unique_lock lock = GetVariant(6) != 0 ? LockWithSpinning(mutex_) : std::unique_lock(mutex_);
+  std::unique_lock lock = LockWithSpinning(mutex_);
   if (!is_aborted_ && GetValue() < value) {
     HEXAD_RETURN_IF_ERROR(CheckCanSuspend());
     Wakeup wakeup;

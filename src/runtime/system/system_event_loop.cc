@@ -68,10 +68,6 @@ SystemEventLoop& SystemEventLoop::GetCurrentSystemLoop() {
 
 void SystemEventLoop::Post(Task task) {
   if (GetCurrent() == this) {
-    if (TakeTaskPriority() && !prioritized_task_) {
-      prioritized_task_ = std::move(task);
-      return;
-    }
     local_tasks_.push_back(std::move(task));
     return;
   }
@@ -116,7 +112,6 @@ void SystemEventLoop::RunForever() {
       last_poll_time = now;
       while (timers_.GetEarliestDeadline() <= now) {
         timers_.PopEarliestTimer()();
-        while (prioritized_task_) std::exchange(prioritized_task_, nullptr)();
       }
     } else if (!HasTasks()) {
       busy_time_.store(GetLoad(now).busy_time, std::memory_order_relaxed);
@@ -143,7 +138,6 @@ void SystemEventLoop::RunForever() {
 void SystemEventLoop::RunTasks(std::vector<Task>& tasks) {
   for (Task& task : tasks) {
     std::exchange(task, nullptr)();
-    while (prioritized_task_) std::exchange(prioritized_task_, nullptr)();
   }
   tasks.clear();
 }
@@ -180,11 +174,10 @@ void SystemEventLoop::WaitForWork(TimePoint idle_start) {
     return;
   }
   if (const TimePoint end_time = GetWorkExpectationTime() + kExpectedWorkSpinFactor * max_spin_duration_;
-      end_time > idle_start && max_spin_duration_ > 0ns && idle_start >= spin_resume_time_ && GetVariant(2) != 2 &&
-      !(GetVariant(2) == 1 && name_.starts_with("session")) && TrySpinUntil(end_time)) {
+      end_time > idle_start && max_spin_duration_ > 0ns && TrySpinUntil(end_time)) {
     return;
   }
-  if (spin_credit_ >= kMinCreditForSpinning && idle_start >= spin_resume_time_ && TrySpinUntil(idle_start + max_spin_duration_)) {
+  if (spin_credit_ >= kMinCreditForSpinning && TrySpinUntil(idle_start + max_spin_duration_)) {
     spin_credit_ = std::min(spin_credit_ + 1, kMaxSpinCredit);
     return;
   }
@@ -198,20 +191,12 @@ void SystemEventLoop::WaitForWork(TimePoint idle_start) {
 }
 
 bool SystemEventLoop::TrySpinUntil(TimePoint end_time) {
-  bool has_work = false;
-  TimePoint now = clock_.GetTime();
-  while (now < end_time && !has_work) {
-    has_work = PollDescriptors(0) || HasTasks() || timers_.GetEarliestDeadline() <= now;
-    const TimePoint start_time = std::exchange(now, clock_.GetTime());
-    if (GetWorkExpectationTime() < now - 1ms) continue;
-    spin_time_ += now - start_time;
-    if (now - start_time > 20us) preempted_time_ += now - start_time;
+  for (TimePoint now = clock_.GetTime(); now < end_time; now = clock_.GetTime()) {
+    if (PollDescriptors(0) || HasTasks() || timers_.GetEarliestDeadline() <= now) {
+      return true;
+    }
   }
-  if (spin_time_ >= 10ms) {
-    if (GetVariant(1) != 0 && preempted_time_ * 100 > spin_time_ * GetVariant(1)) spin_resume_time_ = now + 200ms;
-    spin_time_ = preempted_time_ = {};
-  }
-  return has_work;
+  return false;
 }
 
 void SystemEventLoop::SleepUntilWoken() {

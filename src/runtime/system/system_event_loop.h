@@ -76,14 +76,10 @@ class SystemEventLoop final : public EventLoop {
   TimerQueue timers_;
   std::vector<Task> local_tasks_;
   std::vector<Task> running_tasks_;
-  Task prioritized_task_;
   TimerState timer_state_;
   // Raised by each idle period that spinning covered or might have covered, and lowered most by a spin that failed.
   TimePoint next_stack_release_time_;
   int spin_credit_ = 0;
-  Duration spin_time_{};
-  Duration preempted_time_{};
-  TimePoint spin_resume_time_;
 
   // Other threads read these two. `busy_since_` is kNoDeadline while the loop waits, and `busy_time_` ends there.
   alignas(64) std::atomic<TimePoint> busy_since_ = clock_.GetTime();

@@ -15,7 +15,7 @@ namespace {
 
 // Probes overlap, so that a read waits for little more than one round trip, but each costs four messages and wake-ups.
 constexpr size_t kMaxPendingProbeCount = 4;
-constexpr Duration kMinOverlapInterval = 100us;
+constexpr Duration kMinOverlapInterval = 200us;
 // Under write load, a longer round trip shows a distant or busy network, so probes no longer overlap.
 constexpr Duration kMaxOverlappedRoundTripBesideBatches = 1ms;
 // A probe goes to the other voters too after two round trips, and at least this long.
@@ -35,7 +35,8 @@ LeadershipRounds::LeadershipRounds(VolumeState& state, uint64_t writer_token, Ep
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
       loop_(state.rounds_loop) {
-  if (GetVariant(5) != 0) state.environment.ShortenTimeSlice(loop_);
+  // Every read waits for this loop, so it should not wait for the time slice of another thread to end.
+  state.environment.ShortenTimeSlice(loop_);
   Spawn(loop_, [this] { RunTimers(); });
 }
 
@@ -99,7 +100,7 @@ TimePoint LeadershipRounds::BeginProbeIfDue(TimePoint now) {
              (callbacks_.has_unsealed_records() || last_begun_round_ >= round)) {
     interval = round_trip_;
   } else if (!probes_.empty()) {
-    interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), kMinOverlapInterval + GetVariant(3) * 1us);
+    interval = std::max<Duration>(round_trip_ / (kMaxPendingProbeCount - 1), kMinOverlapInterval);
   }
   if (now < last_probe_.start_time + interval) return last_probe_.start_time + interval;
 
