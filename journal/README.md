@@ -42,6 +42,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Row identity under READ COMMITTED and REPEATABLE READ](decisions/isolation.md)
 - [Reads on the writer without a clock](decisions/leadership.md)
 - [Where a transaction with a round trip for each statement spends its time](decisions/ordinary_applications.md)
+- [Transactions with many reads: sysbench and TPC-C](decisions/read_heavy_transactions.md)
 - [Log copies, and recovery from the log segment](decisions/log_copies_and_recovery.md)
 - [The writer and the replicas on the log segment](decisions/log_segment_writer.md)
 - [The log segment's deliberate bugs](decisions/log_segment_mutations.md)

@@ -101,10 +101,12 @@ during a long statement.
 
 ## The result
 
-[docs/performance.md](../../docs/performance.md#a-round-trip-for-each-statement) has the figures of commit 8d655c04, which also has other work on the writer. Withdrawals reach 1.05, 1.10
+Commit 8d655c04 also has other work on the writer. Withdrawals reach 1.05, 1.10
 and 2.40 times PostgreSQL. The gain of waiting for the row instead of the leaf was not isolated, and neither was the cost of these changes to the pipelined ledger, which is not latency-bound.
 The lines of `documents`, `payments` and the outbox were lost from that run's output.
 
 Three figures are below those of the [earlier single run](leadership.md#spreading-a-probe-over-several-loops) on another machine: at 256 clients, `orders` has 1.80 for 2.16, `cards`
 1.73 for 2.08, and sysbench 0.82 for 0.87. That may be noise, or a cost of polling and of more batches when the machine is nearly full, as the latency-bound mode counts records and
 not idle cores. Alternating runs with that mode disabled would tell.
+
+The [next entry](read_heavy_transactions.md) tried that, and the balancer's target.
