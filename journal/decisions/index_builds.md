@@ -58,3 +58,9 @@ In a build that spilled, those commits were about half of the thread's time, spr
 
 The [query threads](parallel_queries.md) could scan and sort, which is at most 39%. That was not built: a build renews its snapshot as it
 scans, and the workers share a fixed one.
+
+## Against the targets
+
+[The manual](../../docs/schema.md#building-an-index-on-a-busy-table) has the one run on 10,000,000 entries, which spill. The pauses are within the target of 50 ms.
+The speed misses the target of twice PostgreSQL's, for the reasons above. The preceding benchmark had been killed, and may have left processes running.
+100,000,000 rows have not been tried.

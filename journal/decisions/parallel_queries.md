@@ -45,3 +45,17 @@ encoding and decoding the row for the sort, the window's buffer and the group ke
 Beside PostgreSQL on the same four cores, before the parallel sort, with 2,000,000 entries and a fifth of the work memory for Hexad (one run): 0.34 s
 against 0.39 s, 0.38 s against 5.58 s, and 1.63 s against 4.48 s. With a cache of 16 MiB the reports took 1.62, 0.90 and 1.60 s. The ledger's
 p99 beside them was 0.92 times that without, but both were over 100 ms.
+
+## 10,000,000 entries
+
+Commit e294406d with three workers, on its writer, and one PostgreSQL server with two workers and a `work_mem` of 256 MB. They alternated on four cores of a machine
+at a load average of about 200. The reports and the load are those of `scripts/bench reports`.
+
+| Seconds | Trial balance | Daily join | Running balance |
+|---|---|---|---|
+| Hexad | 0.78, 0.98, 0.80 | 1.29, 1.45, 1.02 | 5.01, 4.13, 3.30 |
+| PostgreSQL | 2.13, 1.43, 1.48 | 19.96, 16.43, 15.09 | 16.54, 13.06, 12.39 |
+| Hexad with a cache of 64 MiB | 3.32 | 3.77 | 5.21 |
+
+PostgreSQL's plan for the join was not examined. The only run of the scenario on an idle machine was stopped after 170 s, before it printed the reports' times.
+It had measured the [commit latency](../../docs/queries.md#plans).

@@ -59,7 +59,7 @@ Every loop that can produce rows without reading a page checks for cancellation.
 Two connections ran for 61 minutes against 09a20cf6, and sent 410,000 statements, of which about half succeeded. No process ended. One statement ran for
 21 minutes despite a timeout of 1 s: `json_agg` as a window function. The JSON parser tested a value's first character with `find_first_of(...) == 0`,
 which searches the whole rest of an array of numbers. Each row then took many seconds, and the deadline is checked every 64 rows after a fast start.
-All eight such tests now look at one character.
+All eight such tests now look at one character. A build with that fix and with views then ran 334,000 statements in 45 minutes, with no crash or hang.
 
 ## Functions
 
