@@ -49,6 +49,7 @@ hexad_add_test(simulated_cluster_test
           log_path_test.cc
           log_quorum_test.cc
           log_recovery_test.cc
+          retained_log_test.cc
           outage_pause_test.cc
           long_snapshot_test.cc
           page_outline_test.cc verification_progress_test.cc
