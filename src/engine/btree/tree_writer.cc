@@ -60,6 +60,50 @@ size_t CountLeaves(std::span<const TreeWrite> writes) {
   return leaf_count;
 }
 
+// Starts the loads of the missing nodes that a commit's next writes need. Never suspends.
+class CommitReadAhead {
+ public:
+  CommitReadAhead(BufferPool& pool, LoopIndex loop, std::span<const TreeWrite> writes)
+      : pool_(pool), loop_(loop), writes_(writes) {}
+
+  // `index` is that of the write being located, and never decreases.
+  void PrefetchLeaves(size_t index) {
+    const size_t read_ahead_count = pool_.GetReadAheadCount();
+    // A large commit is likely to have many keys in a leaf, so it reads whole pages, and its window counts those.
+    const bool is_large = writes_.size() >= kMinLargeCommitLeafCount;
+    const size_t window_end =
+        std::min(writes_.size(), index + 1 + read_ahead_count * (is_large ? kMaxWritesPerLeaf : 1));
+    load_indexes_.erase(load_indexes_.begin(), std::ranges::lower_bound(load_indexes_, index));
+    for (end_ = std::max(end_, index); end_ < window_end && load_indexes_.size() <= read_ahead_count; ++end_) {
+      const TreeWrite& write = writes_[end_];
+      if (write.hint.IsValid()) continue;
+      const NodeSearch search = SearchNode(pool_, loop_, write.root, write.key, 0);
+      if (search.outcome != NodeSearch::Outcome::kMissing) continue;
+      if (!is_large) {
+        PrefetchMissingNode(pool_, loop_, search, write.key);
+        continue;
+      }
+      pool_.PrefetchPage(search.page_id, loop_);
+      // The leaves below a missing inner node can be requested once that has arrived.
+      if (!search.is_leaf_missing && end_ > index + read_ahead_count) return;
+      if (std::exchange(last_page_id_, search.page_id) != search.page_id) load_indexes_.push_back(end_);
+    }
+  }
+
+ private:
+  // Bounds the searches of one call.
+  static constexpr size_t kMaxWritesPerLeaf = 32;
+
+  BufferPool& pool_;
+  const LoopIndex loop_;
+  const std::span<const TreeWrite> writes_;
+  // The first write that has not been visited.
+  size_t end_ = 0;
+  // Of a large commit: the first write of each node that was requested and has not been reached.
+  std::vector<size_t> load_indexes_;
+  PageId last_page_id_ = kReservedPage;
+};
+
 }  // namespace
 
 // Sorts a large batch by small records that hold the start of each key, instead of chasing pointers to the keys.
@@ -149,7 +193,7 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     return write.hint.IsValid() && (!loader.IsPinning() || loader.IsPinned(write.hint.frame));
   };
   size_t batch_end = 0;
-  size_t prefetch_end = 0;
+  CommitReadAhead read_ahead(pool_, context.loop, writes);
   size_t search_count = 0;
   // The distinct leaves that this call has searched for one by one. The writes are sorted, so those of a leaf are
   // adjacent.
@@ -180,17 +224,7 @@ void TreeWriter::LocateLeaves(std::span<TreeWrite> writes, PageLoader& loader) {
     }
     if (reservation) {
       loader.CheckPageCount(leaf_count);
-      const size_t window_end = std::min(writes.size(), index + 1 + pool_.GetReadAheadCount());
-      for (prefetch_end = std::max(prefetch_end, index); prefetch_end < window_end; ++prefetch_end) {
-        const TreeWrite& later_write = writes[prefetch_end];
-        if (later_write.hint.IsValid()) continue;
-        const NodeSearch later_search = SearchNode(pool_, context.loop, later_write.root, later_write.key, 0);
-        if (later_search.outcome != NodeSearch::Outcome::kMissing) continue;
-        // A large commit is likely to have several keys in a leaf.
-        writes.size() < kMinLargeCommitLeafCount
-            ? PrefetchMissingNode(pool_, context.loop, later_search, later_write.key)
-            : pool_.PrefetchPage(later_search.page_id, context.loop);
-      }
+      read_ahead.PrefetchLeaves(index);
     }
     if (loader.IsPinning()) PinPath(write, loader);
     const SharedLatch leaf = LatchNodeShared(pool_, context, write.root, write.key, 0, search);

@@ -133,6 +133,29 @@ TEST_F(CommitWaitsTest, PinsItsLeavesOnceOtherReadsHaveEvictedThem) {
   });
 }
 
+TEST_F(CommitWaitsTest, LoadsLeavesConcurrentlyThatEachHaveManyWrites) {
+  RunTest([&] {
+    constexpr uint64_t kRowCount = 6000;
+    const TreeId dense_tree = writer->CreateTree();
+    writer->Run(
+        [&](Transaction& transaction) { PutRange(transaction, dense_tree, 0, kRowCount, std::string(100, 'a')); });
+    LoadLeaves(tree, 2000);
+    size_t read_count = 0;
+    size_t max_read_count = 0;
+    const auto transaction = writer->Begin();
+    PutRange(*transaction, dense_tree, 0, kRowCount, std::string(100, 'b'));
+    storage->SetReadHook([&](PageId) {
+      max_read_count = std::max(max_read_count, ++read_count);
+      Sleep(5ms);
+      --read_count;
+      return absl::OkStatus();
+    });
+    EXPECT_EQ(GetSqlState([&] { transaction->Commit(); }), "00000");
+    storage->SetReadHook([](PageId) { return absl::OkStatus(); });
+    EXPECT_GE(max_read_count, 6);
+  });
+}
+
 TEST_F(CommitWaitsTest, RefusesAnOversizedCommitAfterReadingAtMostOneCacheOfLeaves) {
   RunTest([&] {
     LoadLeaves(tree, 2000);
