@@ -3,6 +3,7 @@
 Each decision has a file with the problem, the options with their numbers, and what failed. Each bug has one with its cause,
 fix and test. An entry describes the code of its time; [docs/](../docs) describes the current one.
 [The baseline](baseline.md) names the first version that did the main job. [Following the manual](operator_walk.md) records a new user's path from the package.
+[Directed scenarios](directed_scenarios.md) lists the assumptions of the last designs that were tested.
 [Earlier figures on one machine](earlier_figures_one_machine.md) has the measurements of older builds.
 
 ## Decisions
@@ -391,6 +392,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The volume library reported a discarded commit as durable](bugs/discarded_commit_reported_durable.md)
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
 - [Concurrent bulk commits evicted each other's pages](bugs/bulk_commits_evict_each_other.md)
+- [Under a load beyond the cache, a commit of 20,000 rows took 30 s](bugs/large_commit_reloads_its_leaves.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
 - [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
 - [After an accepted loss, an open snapshot read pages of the opened log](bugs/void_snapshot_reads_opened_log.md)

@@ -34,7 +34,7 @@ A later review found these:
 
 Two reports could not be reproduced. `quorum/node_failure_during_catch_up_stops_writes`, whose set-up had failed once, passed four runs on a loaded machine.
 An update of 20,000 rows with a small `redo_memory` was said never to complete under overload. With the lowest, 8 MiB, 51 of 51 updates of 28 MB committed within 2.7 s, beside a closed-loop
-ledger on four cores, on both commit paths and through a site's failure.
+ledger on four cores, on both commit paths and through a site's failure. It was [reproduced later](large_commit_reloads_its_leaves.md), with a small cache.
 
 ## Errors in the simulator
 
