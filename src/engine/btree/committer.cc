@@ -10,38 +10,75 @@
 namespace hexad::engine {
 namespace {
 
-// Commits pin their pages one at a time, so this must be rare. Each split may cost a failure for the whole leaf, one
-// for its parent and one for a bitmap.
+// Few commits can pin their pages at a time, so this must be rare. Each split may cost a failure for the whole leaf,
+// one for its parent and one for a bitmap.
 constexpr size_t kMaxUnpinnedFailureCount = 8;
 // A commit that needs more than this fraction of the frames pins them after its first failure.
 constexpr size_t kLargeCommitShareDivisor = 16;
+// Small commits together pin at most this fraction of the frames.
+constexpr size_t kSharedPinBudgetDivisor = 8;
+static_assert(kSharedPinBudgetDivisor <= kLargeCommitShareDivisor, "every small commit must fit in the budget");
+// A small commit also claims this many frames for bitmaps, higher inner nodes and unexpected splits.
+constexpr size_t kExtraClaimedFrameCount = 16;
 // With fewer new pages, a failed attempt costs less than looking for their bitmaps before each.
 constexpr size_t kMinPreparedPageCount = 16;
-// Only one commit pins pages, so it can have many loads in progress.
+// Only one large commit pins pages, so it can have many loads in progress.
 constexpr size_t kPinningReadAheadFactor = 8;
 // New pages start partly full: about 69% with sparse keys.
 constexpr size_t kEstimatedBytesPerNewPage = kPageBytes * 5 / 8;
 constexpr Duration kReservePollPeriod = 1ms;
 
+[[noreturn]] void ThrowCommitWaitTimeout() {
+  throw Error(sql_state::kOutOfMemory, "out of cache memory: the commit timed out waiting for other large commits");
+}
+
 }  // namespace
 
 PageLoader::~PageLoader() {
-  for (Frame* const frame : pinned_frames_) --frame->pin_count;
   EndAttempt();
-  if (is_pinning_) pinning_mutex_.Unlock();
+  StopPinning();
+}
+
+void PageLoader::StopPinning() {
+  if (!std::exchange(is_pinning_, false)) return;
+  for (Frame* const frame : pinned_frames_) --frame->pin_count;
+  pinned_frames_.clear();
+  if (UsesSharedBudget()) {
+    shared_budget_.claimed_count -= std::exchange(claimed_count_, 0);
+  } else {
+    pinning_mutex_.Unlock();
+  }
 }
 
 void PageLoader::LockMutex(InterruptibleMutex& mutex) const {
   if (mutex.TryLock(context_, std::min(context_.deadline, context_.frame_deadline))) return;
   ThrowIfCancelled(context_);
-  throw Error(sql_state::kOutOfMemory, "out of cache memory: the commit timed out waiting for other large commits");
+  ThrowCommitWaitTimeout();
 }
 
 void PageLoader::StartPinning() {
+  if (UsesSharedBudget()) StopPinning();
   if (is_pinning_) return;
   HEXAD_CHECK(!is_large_attempt_);
   RecordProbe("engine.commit_pins_pages");
   LockMutex(pinning_mutex_);
+  is_pinning_ = true;
+}
+
+void PageLoader::StartSharedPinning(size_t page_count) {
+  if (is_pinning_) return;
+  const size_t frame_count = pool_.GetFrames().GetFrameCount();
+  if (page_count > frame_count / kLargeCommitShareDivisor) return StartPinning();
+  RecordProbe("engine.small_commit_pins_pages");
+  LockMutex(shared_budget_.mutex);
+  const absl::Cleanup unlock = [this] { shared_budget_.mutex.Unlock(); };
+  while (shared_budget_.claimed_count + page_count > frame_count / kSharedPinBudgetDivisor) {
+    ThrowIfCancelled(context_);
+    if (GetTime() >= context_.frame_deadline) ThrowCommitWaitTimeout();
+    Sleep(kReservePollPeriod);
+  }
+  shared_budget_.claimed_count += page_count;
+  claimed_count_ = page_count;
   is_pinning_ = true;
 }
 
@@ -129,7 +166,7 @@ Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
 
   CallContext context = caller;
   context.frame_deadline = deadline;
-  PageLoader loader(pool_, context, pinning_mutex_, large_commit_mutex_);
+  PageLoader loader(pool_, context, pinning_mutex_, shared_pin_budget_, large_commit_mutex_);
   size_t required_page_count = 0;
   size_t failure_count = 0;
   for (FiberBackoff backoff;;) {
@@ -165,9 +202,15 @@ Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
     loader.CheckPageLimit(required_page_count);
     // Without missing pages, only the estimate of new ones may have been too low.
     const bool is_evicted = !failure->missing_pages.empty() || required_page_count <= estimated_page_count;
-    const size_t frame_count = loader.GetLoadedLeafCount() + std::max(estimated_page_count, required_page_count);
-    if (++failure_count == kMaxUnpinnedFailureCount || (is_evicted && loader.IsLargeForCache(frame_count))) {
+    const size_t new_page_count = std::max(estimated_page_count, required_page_count);
+    const size_t unpinned_count = new_page_count + failure->missing_pages.size();
+    if ((is_evicted && loader.IsLargeForCache(loader.GetLoadedLeafCount() + new_page_count)) ||
+        loader.ExceedsSharedClaim(unpinned_count)) {
       loader.StartPinning();
+    } else if (++failure_count == kMaxUnpinnedFailureCount) {
+      plan.max_pinned_count == 0
+          ? loader.StartPinning()
+          : loader.StartSharedPinning(plan.max_pinned_count + unpinned_count + kExtraClaimedFrameCount);
     }
     for (const PageId page_id : failure->missing_pages) pool_.PrefetchPage(page_id, loop);
     if (!failure->loading_pages.empty()) pool_.WaitForLoads(failure->loading_pages, context);

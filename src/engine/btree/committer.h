@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -11,21 +12,41 @@
 
 namespace hexad::engine {
 
+// The frames that small commits may pin together.
+struct SharedPinBudget {
+  // Only its holder waits for frames of the budget, and increases `claimed_count`.
+  InterruptibleMutex mutex;
+  std::atomic<size_t> claimed_count = 0;
+};
+
 // Loads the pages that a commit needs. Normally that is enough, since they were just used. If attempts keep finding
 // them evicted, the commit pins them as well. For one fiber.
 class PageLoader {
  public:
   PageLoader(BufferPool& pool, const CallContext& context, InterruptibleMutex& pinning_mutex,
-             InterruptibleMutex& large_commit_mutex)
-      : pool_(pool), context_(context), pinning_mutex_(pinning_mutex), large_commit_mutex_(large_commit_mutex) {}
+             SharedPinBudget& shared_budget, InterruptibleMutex& large_commit_mutex)
+      : pool_(pool),
+        context_(context),
+        pinning_mutex_(pinning_mutex),
+        shared_budget_(shared_budget),
+        large_commit_mutex_(large_commit_mutex) {}
   PageLoader(const PageLoader&) = delete;
   PageLoader& operator=(const PageLoader&) = delete;
   ~PageLoader();
 
   [[nodiscard]] const CallContext& GetContext() const { return context_; }
   [[nodiscard]] bool IsPinning() const { return is_pinning_; }
-  // Suspends until no other commit pins pages. Throws 53200 after the context's `frame_deadline`, and 57014.
+  [[nodiscard]] bool UsesSharedBudget() const { return claimed_count_ > 0; }
+  // Gives up any pins under the shared budget, and suspends until no other commit pins pages outside that budget.
+  // Throws 53200 after the context's `frame_deadline`, and 57014.
   void StartPinning();
+  // For a commit that needs at most `page_count` frames: suspends until the shared budget has them. If that is large
+  // for the cache, this calls StartPinning instead. Throws as it does.
+  void StartSharedPinning(size_t page_count);
+  // True if the pinned pages and `page_count` more exceed the commit's claim on the shared budget.
+  [[nodiscard]] bool ExceedsSharedClaim(size_t page_count) const {
+    return UsesSharedBudget() && pinned_frames_.size() + page_count > claimed_count_;
+  }
 
   [[nodiscard]] bool IsPinned(Frame* frame) const { return pinned_frames_.contains(frame); }
   // True if a few commits that each need `page_count` frames would evict each other's pages.
@@ -50,11 +71,15 @@ class PageLoader {
 
  private:
   void LockMutex(InterruptibleMutex& mutex) const;
+  void StopPinning();
 
   BufferPool& pool_;
   CallContext context_;
   InterruptibleMutex& pinning_mutex_;
+  SharedPinBudget& shared_budget_;
   InterruptibleMutex& large_commit_mutex_;
+  // Of `shared_budget_`. While it is zero, a pinning commit holds `pinning_mutex_`.
+  size_t claimed_count_ = 0;
   bool is_large_attempt_ = false;
   bool is_pinning_ = false;
   size_t loaded_leaf_count_ = 0;
@@ -70,6 +95,8 @@ struct CommitPlan {
   size_t added_bytes = 0;
   // The commit is refused while the volume is low on space.
   bool may_grow_volume = false;
+  // How many pages `load_pages` pins at most, if that is known and small. Otherwise zero.
+  size_t max_pinned_count = 0;
 };
 
 // Runs attempts of a commit until one succeeds, and does all the waiting between them. Thread-safe.
@@ -109,8 +136,10 @@ class Committer {
   // Enough for the splits of a small commit.
   const size_t spare_page_count_;
   PerLoop<LoopState> states_;
-  // Only its holder pins pages or waits for frames, so commits cannot deadlock over the cache.
+  // Its holder pins up to three quarters of the frames, and the users of the budget another eighth. No other commit
+  // holds frames while it waits for more, so commits cannot deadlock over the cache.
   InterruptibleMutex pinning_mutex_;
+  SharedPinBudget shared_pin_budget_;
   // Follows `pinning_mutex_`.
   InterruptibleMutex large_commit_mutex_;
 };

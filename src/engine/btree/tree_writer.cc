@@ -53,6 +53,14 @@ bool HasEvictedLeaf(BufferPool& pool, const Graft& graft) {
                              [&](const Graft::Leaf& leaf) { return pool.FindFrame(leaf.page_id) == nullptr; });
 }
 
+// Only whole pages are pinned, and they would otherwise be read one after another.
+void PrefetchWholeLeaves(BufferPool& pool, LoopIndex loop, std::span<const TreeWrite> writes) {
+  for (const TreeWrite& write : writes) {
+    const NodeSearch search = SearchNode(pool, loop, write.root, write.key, 0);
+    if (search.outcome != NodeSearch::Outcome::kContended) pool.PrefetchPage(search.page_id, loop);
+  }
+}
+
 size_t CountLeaves(std::span<const TreeWrite> writes) {
   size_t leaf_count = 0;
   const Frame* leaf = nullptr;
@@ -158,6 +166,7 @@ Lsn TreeWriter::CommitWrites(const CallContext& context, std::span<TreeWrite> wr
     for (const Graft* const graft : grafts) {
       if (loader.IsLargeForCache(graft->leaves.size()) && HasEvictedLeaf(pool_, *graft)) loader.StartPinning();
     }
+    if (loader.UsesSharedBudget()) PrefetchWholeLeaves(pool_, loop, writes);
     LocateLeaves(writes, loader);
     if (writes.size() < kMinLargeCommitLeafCount || CountLeaves(writes) < kMinLargeCommitLeafCount) return;
     loader.WaitForLargeCommits();
@@ -170,7 +179,10 @@ Lsn TreeWriter::CommitWrites(const CallContext& context, std::span<TreeWrite> wr
     describe_more(write);
     state.planner.DescribeWrites(pool_, write, writes);
   };
-  const Lsn commit_lsn = committer_.Commit(context, {load_pages, describe_changes, added_bytes, may_grow_volume});
+  // A leaf and its parent for each write.
+  const size_t max_pinned_count = grafts.empty() && writes.size() < kMinLargeCommitLeafCount ? 2 * writes.size() : 0;
+  const Lsn commit_lsn =
+      committer_.Commit(context, {load_pages, describe_changes, added_bytes, may_grow_volume, max_pinned_count});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
   for (const TreeWrite* const write : state.planner.GetStampResets()) {
     stamp_resets_.AddReset(write->tree, HashKey(write->tree, write->key), write->erasure, commit_lsn);

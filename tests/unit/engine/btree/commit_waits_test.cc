@@ -1,6 +1,8 @@
 // Commits and page reads end: their work is proportional to their size, and their waits have a timeout and can be
 // interrupted.
 
+#include <map>
+
 #include "unit/engine/test_database.h"
 
 namespace hexad::engine {
@@ -153,6 +155,68 @@ TEST_F(CommitWaitsTest, LoadsLeavesConcurrentlyThatEachHaveManyWrites) {
     EXPECT_EQ(GetSqlState([&] { transaction->Commit(); }), "00000");
     storage->SetReadHook([](PageId) { return absl::OkStatus(); });
     EXPECT_GE(max_read_count, 6);
+  });
+}
+
+// See journal/bugs/small_commits_queue_to_pin_pages.md.
+TEST_F(CommitWaitsTest, SmallCommitsPinTheirLeavesConcurrently) {
+  options.cache_bytes = size_t{8} << 20;
+  RunTest([&] {
+    constexpr uint64_t kCommitCount = 40;
+    constexpr uint64_t kLeavesPerCommit = 3;
+    constexpr uint64_t kWrittenLeafCount = kCommitCount * kLeavesPerCommit;
+    constexpr uint64_t kReadLeafCount = 2500;
+    LoadLeaves(tree, kWrittenLeafCount + kReadLeafCount);
+    // The written leaves take longer to read than the readers take to replace the cache.
+    std::map<PageId, Duration> read_latencies;
+    storage->SetReadHook([&](PageId page_id) {
+      read_latencies.emplace(page_id, 50ms * (1 + read_latencies.size() % 3));
+      return absl::OkStatus();
+    });
+    for (uint64_t index = 0; index < kWrittenLeafCount; ++index) GetValue(*writer->Begin(), tree, MakeLeafKey(index));
+    storage->SetReadHook([read_latencies](PageId page_id) {
+      Sleep(read_latencies.contains(page_id) ? read_latencies.at(page_id) : 1ms);
+      return absl::OkStatus();
+    });
+    std::vector<std::unique_ptr<Transaction>> transactions;
+    for (uint64_t index = 0; index < kCommitCount; ++index) {
+      transactions.push_back(writer->Begin());
+      // With three keys, a leaf needs its whole page. An evicted cell would stay in a compact frame.
+      for (uint64_t row = 0; row < 3 * kLeavesPerCommit; ++row) {
+        transactions.back()->Put(tree, MakeLeafKey(index * kLeavesPerCommit + row / 3, 2 * (row % 3)), "changed");
+      }
+    }
+    // The new pages of this value exceed the commit's claim, so it must change to the exclusive mutex.
+    const std::string large_value(100 * kPageBytes, 'v');
+    transactions.front()->Put(tree, MakeLeafKey(0), large_value);
+    std::atomic<bool> have_committed = false;
+    uint64_t read_count = 0;
+    std::deque<BackgroundCall> readers;
+    for (int index = 0; index < 24; ++index) {
+      readers.emplace_back([&] {
+        while (!have_committed) {
+          GetValue(*writer->Begin(), tree, MakeLeafKey(kWrittenLeafCount + read_count++ % kReadLeafCount));
+          Sleep(1ms);
+        }
+      });
+    }
+    Sleep(200ms);
+    const TimePoint start_time = GetTime();
+    std::deque<BackgroundCall> commits;
+    for (const auto& transaction : transactions) commits.emplace_back([&] { transaction->Commit(); });
+    for (BackgroundCall& commit : commits) EXPECT_EQ(commit.WaitForSqlState(), "00000");
+    // In virtual time. One at a time, they took 18 s.
+    EXPECT_LT(GetTime() - start_time, 10s);
+    have_committed = true;
+    for (BackgroundCall& reader : readers) EXPECT_EQ(reader.WaitForSqlState(), "00000");
+
+    EXPECT_GE(simulator.GetProbeCount("engine.small_commit_pins_pages"), kCommitCount / 2);
+    EXPECT_EQ(simulator.GetProbeCount("engine.commit_pins_pages"), 1);
+    EXPECT_TRUE(GetValue(*writer->Begin(), tree, MakeLeafKey(0)) == large_value);
+    for (uint64_t index = 0; index < kWrittenLeafCount; ++index) {
+      EXPECT_EQ(GetValue(*writer->Begin(), tree, MakeLeafKey(index, 4)), "changed");
+    }
+    EXPECT_FALSE(writer->VerifyContents().empty());
   });
 }
 
