@@ -393,6 +393,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A replica without etcd reported a discarded commit as durable](bugs/forwarded_replica_reports_discarded_commit_durable.md)
 - [Concurrent bulk commits evicted each other's pages](bugs/bulk_commits_evict_each_other.md)
 - [Under a load beyond the cache, a commit of 20,000 rows took 30 s](bugs/large_commit_reloads_its_leaves.md)
+- [Small commits queued to pin their pages, and failed with 53200](bugs/small_commits_queue_to_pin_pages.md)
 - [Large commits hid a failed forwarder](bugs/large_commits_hide_failed_forwarder.md)
 - [`lease_reads` returned stale rows](bugs/lease_reads_return_stale_rows.md)
 - [After an accepted loss, an open snapshot read pages of the opened log](bugs/void_snapshot_reads_opened_log.md)
