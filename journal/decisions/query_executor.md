@@ -49,8 +49,10 @@ Operators allocate from `QueryMemory`, which charges the session's budget. Nothi
 A sort or a grouping that overflows reads its input again instead: the sort once for each range of keys, which it chooses from a sample,
 and the grouping once for each hash partition. The time is quadratic, so there are at most 64 parts. The optimizer allows it only if every
 read gives the same rows, which excludes subqueries: a join's order changes when it switches to its hash table, and with it a `LIMIT`'s rows.
-The plain `ORDER BY` of one table still fails beyond the work memory: the single-table plan has its own sort, and moving every such statement to this one
-would cost the small ones their shared rounds of reads. Falling back when the sort overflows, before its first row, is the next step.
+The plain `ORDER BY` of one table used to fail beyond the work memory, because the single-table plan has its own sort. Moving every such statement to the operator tree
+would cost the small ones their shared rounds of reads, and planning both would double their planning. So that sort takes passes itself, with the same `KeySample`.
+It samples in a scan of its own, only after an overflow: a large sort pays for one more partial scan, and a small one does not sample.
+A sort of 100 rows took 20.0, 21.0 and 20.7 µs of server CPU before, and 20.3, 19.0 and 21.3 µs after (alternating runs on a busy machine).
 Every loop that can produce rows without reading a page checks for cancellation. Each recursive step checks the fiber's remaining stack
 (`stack_guard.h`), since a flat list of tables or `WITH` queries becomes a deep tree.
 

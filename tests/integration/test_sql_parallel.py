@@ -84,9 +84,9 @@ def test_workers_give_rows_of_postgres(cluster, pair, query):
     wait_until(lambda: count_worker_switches(cluster, writer) > switch_count, "a query thread to have run")
 
 
-def test_sort_in_subquery_exceeds_work_memory(pair):
+def test_sort_exceeds_work_memory(pair):
     query = "SELECT id, memo, upper(memo) FROM postings ORDER BY branch, memo"
-    assert pair.clients[0].execute_query(query).sql_state == "53200"
+    assert pair.compare_responses(Statement(query, is_ordered=True)).rows
     assert pair.compare_responses(Statement(f"SELECT * FROM ({query}) sorted", is_ordered=True)).rows
 
 

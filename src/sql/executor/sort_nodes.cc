@@ -1,9 +1,9 @@
 // ORDER BY and DISTINCT.
 #include <atomic>
-#include <random>
 
 #include "runtime/synchronization.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/key_sample.h"
 #include "sql/executor/nodes.h"
 #include "sql/executor/parallel_scan.h"
 #include "sql/statements/row_buffer.h"
@@ -24,60 +24,6 @@ struct SortNode : Node {
   [[nodiscard]] std::string Describe() const override { return "Sort"; }
 
   SortSpecification specification;
-};
-
-// Divides the keys of an input into ranges whose rows fit into the work memory.
-class KeySample {
- public:
-  // `limit_bytes` is that of the sort.
-  KeySample(QueryMemory& memory, size_t limit_bytes)
-      : stride_bytes_(static_cast<int64_t>(limit_bytes / kKeysPerLimit + 1)), keys_(memory) {}
-
-  void Clear() {
-    keys_.Clear();
-    unsampled_bytes_ = 0;
-  }
-
-  void AddRow(std::string_view key, size_t payload_bytes) {
-    unsampled_bytes_ += static_cast<int64_t>(kEntryOverheadBytes + key.size() + payload_bytes);
-    while (unsampled_bytes_ > stride_bytes_) {
-      keys_.Append(key.substr(0, kMaxKeyBytes));
-      // An irregular stride cannot follow a period of the input.
-      unsampled_bytes_ -= stride_bytes_ / 2 + static_cast<int64_t>(random_() % stride_bytes_) + 1;
-    }
-  }
-
-  void AddSample(const KeySample& other) {
-    for (size_t index = 0; index < other.keys_.GetSize(); ++index) keys_.Append(other.keys_[index]);
-  }
-
-  [[nodiscard]] bool ExceedsPassLimit() const { return keys_.GetSize() > kMaxPassCount * kKeysPerPass; }
-
-  // The first key of each range but the first, ascending.
-  [[nodiscard]] std::vector<std::string_view> ListBoundaries() const {
-    std::vector<std::string_view> keys(keys_.GetSize());
-    for (size_t index = 0; index < keys.size(); ++index) keys[index] = keys_[index];
-    std::ranges::sort(keys);
-    std::vector<std::string_view> boundaries;
-    for (size_t index = kKeysPerPass; index < keys.size(); index += kKeysPerPass) {
-      if (boundaries.empty() || boundaries.back() != keys[index]) boundaries.push_back(keys[index]);
-    }
-    return boundaries;
-  }
-
- private:
-  static constexpr size_t kEntryOverheadBytes = engine::EntrySorter<uint32_t>::kEntryOverheadBytes;
-  // The margin between these two is about nine standard deviations of the sampling error.
-  static constexpr size_t kKeysPerLimit = 1024;
-  static constexpr size_t kKeysPerPass = 768;
-  static constexpr size_t kMaxPassCount = 64;
-  // A prefix of a key is a boundary too.
-  static constexpr size_t kMaxKeyBytes = 256;
-
-  const int64_t stride_bytes_;
-  int64_t unsampled_bytes_ = 0;
-  std::minstd_rand random_;
-  ByteStringList keys_;
 };
 
 // If a repeatable input exceeds the work memory, the first pass only samples its keys, and each further one sorts a
@@ -169,7 +115,7 @@ class SortOperator final : public UnaryOperator {
       const size_t max_bytes = std::min(kMaxWorkerBytes, worker.execution.memory.GetLimitBytes() / 2);
       while (worker.open_next_range(part.GetChild())) {
         while (part.ReadKey()) {
-          if (range && !IsInRange(part.key_, *range)) continue;
+          if (range && !IsKeyInRange(part.key_, boundaries_, *range)) continue;
           const std::string_view payload = part.EncodePayload();
           if (!range) sample.AddRow(part.key_, payload.size());
           if (is_full) continue;
@@ -193,10 +139,6 @@ class SortOperator final : public UnaryOperator {
     return false;
   }
 
-  [[nodiscard]] bool IsInRange(std::string_view key, size_t range) const {
-    return (range == 0 || key >= boundaries_[range - 1]) && (range == boundaries_.size() || key < boundaries_[range]);
-  }
-
   // Reads a row of the child, and sets `key_`.
   bool ReadKey() {
     if (!GetChild().ReadRow()) return false;
@@ -213,7 +155,7 @@ class SortOperator final : public UnaryOperator {
     GetChild().Open();
     if (!TryReadInParallel(range)) {
       while (ReadKey()) {
-        if (IsInRange(key_, range)) sorter_->AddEntry(key_, EncodePayload());
+        if (IsKeyInRange(key_, boundaries_, range)) sorter_->AddEntry(key_, EncodePayload());
       }
     }
     sorter_->SortEntries();

@@ -2,6 +2,7 @@
 #include <list>
 
 #include "sql/executor/aggregator.h"
+#include "sql/executor/key_sample.h"
 #include "sql/row_codec.h"
 #include "sql/statements/row_buffer.h"
 #include "sql/statements/select_query.h"
@@ -22,6 +23,17 @@ std::optional<uint64_t> EvaluateRowCount(const std::optional<Expression>& expres
 bool NeedsSort(const SelectQuery& query) {
   return query.aggregates.empty() && (!query.sort_keys.empty() || !query.sort_inputs.empty());
 }
+
+// The state of a sort that exceeds the work memory, and scans its table once for each range of keys.
+struct SortPasses {
+  explicit SortPasses(const ExecutionContext& context) : memory(context), sample(memory, memory.GetLimitBytes()) {}
+
+  QueryMemory memory;
+  KeySample sample;
+  // They point into `sample`.
+  std::vector<std::string_view> boundaries;
+  size_t next_range = 0;
+};
 
 class SelectStream final : public RowStream {
  public:
@@ -57,11 +69,12 @@ class SelectStream final : public RowStream {
   }
 
   [[nodiscard]] bool IsIsolatedFromLaterStatements() const override {
-    return !query_.locks_rows && scanner_.IsIsolatedFromLaterStatements();
+    return !query_.locks_rows && passes_ == nullptr && scanner_.IsIsolatedFromLaterStatements();
   }
 
   [[nodiscard]] size_t GetBufferBytes() const override {
     return scanner_.GetAllocatedBytes() + GetAllocatedStringBytes(sort_inputs_) + bytes_.capacity() +
+           (passes_ != nullptr ? passes_->memory.GetUnchargedBytes() : 0) +
            (sorter_ ? sorter_->GetUnchargedBytes() : 0) + (distinct_rows_ ? distinct_rows_->GetUnchargedBytes() : 0);
   }
 
@@ -139,13 +152,70 @@ class SelectStream final : public RowStream {
   void SortRows() {
     const bool has_bound = remaining_count_ && !query_.locks_rows;
     sorter_.emplace(context_, has_bound ? std::optional(skip_count_ + *remaining_count_) : std::nullopt);
+    try {
+      ScanSortKeys([this](std::string_view key, std::span<const Value> row) {
+        if (sorter_->IsCandidate(key) && EncodePayload(row)) sorter_->AddEntry(key, bytes_);
+      });
+    } catch (const Error&) {
+      if (sorter_->GetUsedBytes() <= context_.database_options.work_memory_bytes || !IsScanRepeatable()) throw;
+      sorter_.reset();
+    }
+    if (sorter_) return sorter_->SortEntries();
+    SampleSortKeys();
+    SortNextRange();
+  }
+
+  // Calls `visit_row` with the sort key and the sort inputs of each remaining row.
+  void ScanSortKeys(const auto& visit_row) {
     for (std::string key; scanner_.ReadRow();) {
       const std::span<const Value> row = ProjectSortInputs(scanner_.GetRow());
       key.clear();
       AppendSortKey(query_.sort_keys, row, context_, key);
-      if (sorter_->IsCandidate(key) && EncodePayload(row)) sorter_->AddEntry(key, bytes_);
+      visit_row(key, row);
     }
+  }
+
+  // Whether another scan gives the sort the same entries, without side effects.
+  [[nodiscard]] bool IsScanRepeatable() const {
+    return !query_.locks_rows && !query_.is_distinct && sort_inputs_.empty() && !scanner_.HasVolatileFilter() &&
+           query_.scans.front().table.generate_rows == nullptr;
+  }
+
+  void RestartScan() {
+    scanner_.Close();
+    scanner_.Open();
+  }
+
+  void SampleSortKeys() {
+    passes_ = std::make_unique<SortPasses>(context_);
+    RestartScan();
+    ScanSortKeys([this](std::string_view key, std::span<const Value> row) {
+      if (EncodePayload(row)) passes_->sample.AddRow(key, bytes_.size());
+      if (passes_->sample.ExceedsPassLimit()) {
+        throw Error(sql_state::kOutOfMemory, "a sort needs too many passes with the work memory limit of {} bytes",
+                    passes_->memory.GetLimitBytes());
+      }
+    });
+    passes_->boundaries = passes_->sample.ListBoundaries();
+  }
+
+  void SortNextRange() {
+    const size_t range = passes_->next_range++;
+    sorter_.emplace(context_, std::nullopt);
+    RestartScan();
+    ScanSortKeys([this, range](std::string_view key, std::span<const Value> row) {
+      if (IsKeyInRange(key, passes_->boundaries, range) && EncodePayload(row)) sorter_->AddEntry(key, bytes_);
+    });
     sorter_->SortEntries();
+  }
+
+  std::optional<std::string_view> ReadSortedPayload() {
+    std::optional<std::string_view> payload = sorter_->ReadPayload();
+    while (!payload && passes_ != nullptr && passes_->next_range <= passes_->boundaries.size()) {
+      SortNextRange();
+      payload = sorter_->ReadPayload();
+    }
+    return payload;
   }
 
   // Whether FOR UPDATE must recognize an unchanged row, so as not to call a volatile function for it again.
@@ -165,7 +235,7 @@ class SelectStream final : public RowStream {
   }
 
   bool ReadSortedRow() {
-    while (std::optional<std::string_view> payload = sorter_->ReadPayload()) {
+    while (std::optional<std::string_view> payload = ReadSortedPayload()) {
       DecodeSortInputs(*payload);
       if (query_.locks_rows) {
         if (!LockSortedRow(*payload)) continue;
@@ -201,6 +271,8 @@ class SelectStream final : public RowStream {
   std::optional<uint64_t> remaining_count_;
   std::optional<KeySet> distinct_rows_;
   std::optional<Sorter> sorter_;
+  // Null unless the sort has exceeded the work memory.
+  std::unique_ptr<SortPasses> passes_;
   bool has_aggregated_ = false;
   Row output_;
   Row sort_inputs_;

@@ -72,6 +72,38 @@ TEST(QueryTest, SortsAndGroupsOfTablesTakeSeveralPassesBeyondTheWorkMemory) {
   EXPECT_TRUE(run_queries({.work_memory_bytes = 1 << 20}) == run_queries({}));
 }
 
+TEST(QueryTest, SingleTableSortTakesSeveralPassesOverOneSnapshot) {
+  const auto run_queries = [](const DatabaseOptions& options) {
+    std::vector<std::string> responses;
+    RunWithServer(
+        [&](TestServer& server) {
+          TestClient client(server);
+          CreateNumberedTable(client, 6000, 500);
+          for (const char* query : {
+                   "SELECT id, padding FROM t ORDER BY id % 7, id DESC",
+                   "SELECT id, padding FROM t WHERE k < -100 ORDER BY nullif(id % 9, 0) DESC, k",
+                   "SELECT id, padding FROM t ORDER BY -id LIMIT 3000 OFFSET 2000",
+               }) {
+            responses.push_back(client.Query(query));
+            EXPECT_THAT(responses.back(), HasSubstr(",")) << query;
+          }
+          client.Query("BEGIN");
+          client.Query("DECLARE sorted CURSOR FOR SELECT id, k, padding FROM t ORDER BY id % 7, id");
+          EXPECT_EQ(client.Query("UPDATE t SET k = k - 10000 WHERE id % 3 = 0"), "UPDATE 2000");
+          responses.push_back(client.Query("FETCH 1000 FROM sorted"));
+          EXPECT_EQ(client.Query("DELETE FROM t WHERE id % 2 = 0"), "DELETE 3000");
+          // The rows of one FETCH must fit into the work memory.
+          for (int fetch_index = 0; fetch_index < 5; ++fetch_index) {
+            responses.push_back(client.Query("FETCH 1000 FROM sorted"));
+            EXPECT_EQ(std::ranges::count(responses.back(), ';'), 999);
+          }
+        },
+        options);
+    return responses;
+  };
+  EXPECT_TRUE(run_queries({.work_memory_bytes = 1 << 20}) == run_queries({}));
+}
+
 TEST(QueryTest, InputThatCanChangeIsReadOnlyOnce) {
   RunWithServer(
       [](TestServer& server) {
@@ -79,6 +111,8 @@ TEST(QueryTest, InputThatCanChangeIsReadOnlyOnce) {
         CreateNumberedTable(client, 6000, 100);
         EXPECT_EQ(client.Query("SELECT count(*) FROM t GROUP BY padding, random()"), "53200");
         EXPECT_EQ(client.Query("SELECT id FROM t, generate_series(1, 2) ORDER BY padding, random()"), "53200");
+        EXPECT_EQ(client.Query("SELECT padding FROM t ORDER BY random()"), "53200");
+        EXPECT_EQ(client.Query("SELECT padding FROM t WHERE random() < 2 ORDER BY -id"), "53200");
       },
       kSmallMemory);
 }
