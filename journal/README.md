@@ -3,6 +3,7 @@
 Each decision has a file with the problem, the options with their numbers, and what failed. Each bug has one with its cause,
 fix and test. An entry describes the code of its time; [docs/](../docs) describes the current one.
 [The baseline](baseline.md) names the first version that did the main job. [Following the manual](operator_walk.md) records a new user's path from the package.
+[Checking the promises](final_check.md) records the checks and reviews before release 0.3.0.
 [Directed scenarios](directed_scenarios.md) lists the assumptions of the last designs that were tested.
 [Earlier figures on one machine](earlier_figures_one_machine.md) has the measurements of older builds.
 
