@@ -97,3 +97,25 @@ Runs of 5 s, 8 s for `hot`, and 20 s for `stall` and `site`.
 | A switchover pauses commits for under 1 s (8872ef1, one run) | 0.16 s | `failover` | Met |
 | Commits resume within 5 s of killing the writer (8872ef1, one run) | 2.1 s, of which 2 s are a wait for the lease that no longer exists | `failover` | Met |
 | A node paused for a minute, then a site for five, at 250,000 (8872ef1, one run) | No failed commit, the writer's memory level at 950 MiB, and six copies live within 7 s of the site's return | `hexad local pause` | Met. [journal/decisions/wal_latency.md](decisions/wal_latency.md) has the latency while a site catches up |
+
+## 600 nodes, before 65d82bdf
+
+600 storage nodes and nine [log nodes](../docs/log_segment.md) on one idle 32-core virtual machine, with data on tmpfs, TLS, one replica, and 13 million
+cached accounts through the proxy. The writer distributes. One verified load of 6 s of each kind, while the host withheld about one core; `scripts/bench nodes` runs this comparison.
+[The journal](decisions/frame_schedule.md) has the profile, and runs on a quieter host that met both targets.
+
+| Load | Result | Target |
+|---|---|---|
+| 250,000 row changes/s offered | 252,000, with a p99 of 30 ms | 10 ms: **missed** |
+| Capacity | 776,000, which is 68% of that of 12 nodes (1,147,000) | 70%: **missed** |
+
+## Repair, before 65d82bdf
+
+One run at 6249e1ec, unless stated.
+
+| Target | Measured | Scenario | Result |
+|---|---|---|---|
+| Repair at 70% of the limit, with a site down | 2.54 and 2.57 GB/s, or 81%, and commits resume 1.8 and 2.1 s after the kill (75b8961f). Alternately, 9943ee9: 0.57 to 0.78 GB/s, and 3.9 to 5.4 s | `segment` | Met |
+| The same without load | 2.57 and 2.63 GB/s, or 83% (75b8961f) | `segment` | Met |
+| 30% under load, with at most twice the p99 | 40%, and a p99 of 29 ms against 5.6 | `segment` | Latency **missed** |
+| 10 GiB in 5 s | 4.2 s for the transfer, by extrapolation. It starts about 1 s after the kill | `full-segment` | Unmeasured |
