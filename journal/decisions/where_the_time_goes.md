@@ -90,3 +90,5 @@ stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,8
 | The large ledger's reads | 1.55 for each row change, at 16 to 25 ms for each message |
 
 In the simulator, seed 56009699 of commit 9b6b857 stayed closed with four of nine log copies lost, in three sites. It had [exceeded the fault model](../bugs/fault_budget_misses_destroyed_directory.md).
+
+**Question.** With fewer bytes on the writer's link, does 750,000/s hold within the latency limit, also with a site down?
