@@ -5,7 +5,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 [The baseline](baseline.md) names the first version that did the main job. [Following the manual](operator_walk.md) records a new user's path from the package.
 [Checking the promises](final_check.md) records the checks and reviews before release 0.3.0.
 [Directed scenarios](directed_scenarios.md) lists the assumptions of the last designs that were tested.
-[Earlier figures on one machine](earlier_figures_one_machine.md) has the measurements of older builds.
+[Earlier figures on one machine](earlier_figures_one_machine.md) and [on separate machines](earlier_figures_separate_machines.md) have the measurements of older builds.
 
 ## Decisions
 
@@ -56,6 +56,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The writer's work outside its sessions: forwarding, and deferred chunks](decisions/log_forwarding.md)
 - [Where a failover's pause goes](decisions/failover_pause.md)
 - [Where the main job's time goes](decisions/where_the_time_goes.md)
+- [The customer's case on separate machines](decisions/customer_case.md)
 - [Placing and replacing the log segment's voters](decisions/log_nodes.md)
 - [Materialization when a page write carries one record](decisions/materialization.md)
 - [Membership change and repair](decisions/membership_and_repair.md)

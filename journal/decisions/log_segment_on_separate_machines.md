@@ -46,7 +46,7 @@ Another set of machines, whose writer had a slower processor, so only the ratios
 
 ## With the outage rules, beside 9943ee9
 
-A third set of machines, with an older processor in the writer. Both clusters ran on them at once, and took the load in turn. [The manual](../../docs/scale.md#with-log-nodes) has the figures.
+A third set of machines, with an older processor in the writer. Both clusters ran on them at once, and took the load in turn. [The manual](../earlier_figures_separate_machines.md#600-nodes-with-log-nodes-at-f37f934) has the figures.
 
 | Round | Row changes/s: new; 9943ee9; floor | Writer's µs for each: new; 9943ee9 | Its bytes |
 |---|---|---|---|

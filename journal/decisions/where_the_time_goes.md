@@ -73,7 +73,7 @@ stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,8
 
 ## Five minutes, and a site down (f37f934)
 
-**Question.** Does 750,000/s hold for five minutes within the latency limit, also with a site down and stalling nodes? [The manual](../../docs/scale.md#with-log-nodes) has the figures.
+**Question.** Does 750,000/s hold for five minutes within the latency limit, also with a site down and stalling nodes? [The manual](../earlier_figures_separate_machines.md#600-nodes-with-log-nodes-at-f37f934) has the figures.
 
 - No. In periods of 15 s the rate followed the writer's stolen time: 540,000 to 630,000/s with 1.3 to 2 cores stolen, and 790,000 to 880,000 with 0.3 or less. At least 1.2 cores were idle throughout. A run of 8 s just before held the rate, with a p99 of 152 ms against the floor's 258.
 - The first outage, at 600,000/s, **stopped commits for 240 s**, and lost none. [A paced copy held VDL](../bugs/paced_copy_holds_durable_point.md), and then [successors deposed each other](../bugs/large_log_tail_deposes_successors.md).
