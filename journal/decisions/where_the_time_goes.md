@@ -78,17 +78,42 @@ stacks. With 13 million accounts and 64 MiB of cache, the rate collapsed to 12,8
 - No. In periods of 15 s the rate followed the writer's stolen time: 540,000 to 630,000/s with 1.3 to 2 cores stolen, and 790,000 to 880,000 with 0.3 or less. At least 1.2 cores were idle throughout. A run of 8 s just before held the rate, with a p99 of 152 ms against the floor's 258.
 - The first outage, at 600,000/s, **stopped commits for 240 s**, and lost none. [A paced copy held VDL](../bugs/paced_copy_holds_durable_point.md), and then [successors deposed each other](../bugs/large_log_tail_deposes_successors.md).
 - With the first of those fixed, the rate held for 65 s of the outage, and VDL trailed only by the current stall. Then [three brief refusals](../bugs/replacement_in_outage_refuses_writes.md) each made thousands of connections log in again.
-  The rate stayed near 520,000/s between them, although the writer had three idle cores and none stolen. That is unexplained.
+  The rate stayed near 520,000/s between them, although the writer had three idle cores and none stolen. The generator's [login threads](client_side.md) probably starved its load threads.
+
+In the simulator, seed 56009699 of commit 9b6b857 stayed closed with four of nine log copies lost, in three sites. It had [exceeded the fault model](../bugs/fault_budget_misses_destroyed_directory.md).
+
+## The writer's link (09a20cf6, then 371cd54a)
+
+**Question.** Why does the writer have idle cores at capacity? With fewer bytes on its link, does 750,000/s hold within the latency limit, also with a site down?
+
+Two guesses were wrong. Each was switched on and off every few seconds within one closed loop, so that the stolen time was alike.
+
+| Guess | Row changes/s |
+|---|---|
+| Threads wait for busy cores while others idle | 663,000 unchanged; 537,000 to 676,000 with six ways of pinning and scheduling them |
+| BBR's window limits the log's connections | 815,000 with BBR; 840,000 with CUBIC, and with Reno |
+
+`ss` then showed a round trip of 15 to 23 ms on *every* connection from the writer, against a minimum of 1.2. Its outgoing link was one full queue, which each transaction crosses twice.
+For each row change it sent 225 bytes to the log nodes, 66 to a replica and 31 to the proxies. The last two were then cut to about 3 and 2, by [a prefetch from a log node](replica_prefetch.md) and
+[reply codes](client_side.md), and [a profile-guided build](profile_guided_build.md) took 15% off the session threads. Their gains in capacity were not separated.
+
+| | Before: closed loop | After: closed loop | After: 750,000/s offered |
+|---|---|---|---|
+| Hexad, row changes/s | 595,000 to 823,000 | 864,000 and 961,000 | Held, with a p99 of 45 ms |
+| The floor, on the same machines | 1,061,000 and 1,091,000 | 1,703,000 and 2,100,000 | Held, 88 ms |
+| The writer: user; kernel; stolen; idle | 50%; 23%; 4%; 22% | 38%; 26%; 3%; 33% | 4% stolen; 39% idle |
+| Its MB/s | 234 | 258 | 164 |
+| Seal to quorum: half; 99% | 16; 49 ms | | 6; 25 ms |
+| The slower client machine: stolen; idle | 62%; 12% | 47%; 13% | 8%; 55% |
+
+The two builds ran on different machines, and the second set was faster, as the floor shows. [The manual](../../docs/scale.md#the-cached-ledger) has the alternating runs and those of five minutes.
+Through the proxy's Unix socket, 371cd54a also held 750,000/s for five minutes in which a site was cut off for 255 s and returned: no refusal, a longest pause of 78 ms, and a p99 of 48 and 88 ms on the two client machines.
 
 ## What stands in the way
 
 | Obstacle | Measurement |
 |---|---|
-| Latency, not cores, bounds 4,096 connections | 17% of the writer is idle at capacity, and a transaction takes about 45 ms, of which the log's phases are under 20 |
-| The client side | The proxy takes 3.5 to 5.5 µs for each row change and the generator 4, against the writer's 6 |
-| The tunnel, which a real network card would not have | 1.4 of the writer's 8 cores |
-| The large ledger's reads | 1.55 for each row change, at 16 to 25 ms for each message |
-
-In the simulator, seed 56009699 of commit 9b6b857 stayed closed with four of nine log copies lost, in three sites. It had [exceeded the fault model](../bugs/fault_budget_misses_destroyed_directory.md).
-
-**Question.** With fewer bytes on the writer's link, does 750,000/s hold within the latency limit, also with a site down?
+| The client machines | The proxy and the generator take about 7 µs for each row change, against the writer's 4. Without TCP and TLS between them, capacity is 22% higher |
+| The log's three copies on the writer's link | 207 bytes for each row change, so a link of 300 MB/s ends near 1,450,000/s |
+| Stolen time decides the tail | At 750,000/s the median second's p99 is 26 ms, and the whole run's 55. The floor's p99 ranged from 27 to 119 ms between runs |
+| The large ledger's reads | 1.5 for each row change, at 16 to 25 ms for each message |
