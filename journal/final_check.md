@@ -51,3 +51,9 @@ All ran on four cores that others also used, at load averages of 60 to 200 on 32
 
 With two clusters on those cores, etcd's reads timed out, and a site's return once took 189 s, which only the doubled timeout allows. It was not examined further.
 Slow starts also left some clusters time for only two or three faults.
+
+## After the last change (b1841bdf)
+
+One more cluster of the promise check passed, with log nodes, proxies and 10,746 commits, as did the independent checker without log nodes. All 68 planted bugs were detected.
+Of 50,000 new seeds, 62038764 acknowledged no commit for 30 s. Its site was destroyed, the durable LSN kept advancing, and the clients got only 08007 (122 times) and 57014 (66),
+which are the symptoms of [the overload with a short timeout](bugs/overload_times_out_every_commit.md). The earlier 100,000 seeds of de24d04 and 06e275e had one such seed too, 30001193.

@@ -18,7 +18,7 @@ The store's disk, not the nodes', limited the ledger: MinIO used 24 GB for a bac
 | `hexad verify` | Not finished after 240 s: it read its bitmaps one at a time | 18 s |
 
 **What the second run found.** From 35 s after the power loss the rate fell to 65,000/s, and 1,864 commits failed with 53200. A new load on the same writer showed about 450 sessions waiting for admission,
-and inner nodes in half of the 80 MiB cache. Before the faults, 5,000 connections had likewise fallen to 123,000/s. Small commits whose leaves had been evicted took turns on one mutex.
-The fix came after the run, and has only a unit test and local loads.
+and inner nodes in half of the 80 MiB cache. Before the faults, 5,000 connections had likewise fallen to 123,000/s. [Small commits took turns on one mutex](../bugs/small_commits_queue_to_pin_pages.md), which is the cause by elimination.
+With the fix, a closed loop of 45 s with a site down did 291,000/s on the same machines without an error, and one of 6 s with all sites 250,000. The power loss was not repeated.
 
 **Unexplained.** From 30 to 45 s after the node's loss the p99 was 1 to 3 s, without a pause or a refusal. The replicas logged a relay's timeout then.

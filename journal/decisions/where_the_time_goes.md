@@ -109,6 +109,9 @@ For each row change it sent 225 bytes to the log nodes, 66 to a replica and 31 t
 The two builds ran on different machines, and the second set was faster, as the floor shows. [The manual](../../docs/scale.md#the-cached-ledger) has the alternating runs and those of five minutes.
 Through the proxy's Unix socket, 371cd54a also held 750,000/s for five minutes in which a site was cut off for 255 s and returned: no refusal, a longest pause of 78 ms, and a p99 of 48 and 88 ms on the two client machines.
 
+Over TCP, 49a84bf0 held the rate through an outage of five minutes, but fell 2 s behind in the last 25. Compared with a minute before, the writer's stolen time rose from 6 to 24% and a client's from 17 to 27%,
+and the median time to the quorum from 8 to 25 ms. With a site down, a commit needs four of six log copies in two sites, so there is less slack for a slow machine. No change was tried against that.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
