@@ -1,7 +1,7 @@
 """Runs each script in the subdirectories. A script reproduces one bug on real processes.
 
 `SCRIPT BINARY` exits with 0 if the bug is absent, 1 if it exists, and 2 if the set-up failed. A script that has the
-line `# xfail: known issue` is expected to exit with 1, and all others with 0.
+line `# xfail: known issue` is expected to exit with 1, and all others with 0. PYTHONPATH must have `tests`.
 """
 
 import os
@@ -15,8 +15,8 @@ import pytest
 CASE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = CASE_DIRECTORY.parents[1]
 BINARY = Path(os.environ.get("HEXAD_BINARY", REPOSITORY / "build/release/hexad")).resolve()
-SUPPORT_MODULES = {"harness", "link_faults", "link_rates", "reused_pages", "site_network", "status_page",
-                   "unread_requests"}
+SUPPORT_MODULES = {"backup_support", "harness", "link_faults", "link_rates", "query_cases", "reused_pages",
+                   "site_network", "small_cluster", "status_page", "unread_requests"}
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in CASE_DIRECTORY.glob("*/*.py")
                if path.stem not in SUPPORT_MODULES and path.parent.name != "support")
 XFAIL_MARKER = "# xfail: known issue"
@@ -60,7 +60,8 @@ def run_case(name, *arguments):
     # SIGINT lets a script stop its cluster.
     command = ["timeout", "--signal=INT", "--kill-after=60", str(TIMEOUT_S), sys.executable,
                CASE_DIRECTORY / f"{name}.py", BINARY, *arguments]
-    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    environment = os.environ | {"PYTHONPATH": str(CASE_DIRECTORY.parent)}
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment)
     if result.returncode == 2 and subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
         pytest.skip(f"the set-up failed, and namespaces are not permitted: {result.stdout[-200:]}")
     # Python also exits with 1 after an uncaught exception.
