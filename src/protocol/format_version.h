@@ -8,7 +8,7 @@
 
 namespace hexad {
 
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 
 // True for every released version up to this build's. Peers must have exactly kFormatVersion.
 constexpr bool IsReadableFormatVersion(uint64_t version) { return version >= 1 && version <= kFormatVersion; }

@@ -19,7 +19,7 @@ from release_archive import (DELTA_FILES, PASSWORD, RESTRICTED_USER, SECOND_USER
 
 ARCHIVES = sorted(Path(__file__).with_name("releases").glob("*.tar.xz"))
 UNREADABLE_DATA_PATTERN = re.compile(r"discarding the data directory|has failed|is damaged|disk read failed")
-VERSION_ERROR = "protocol version 3 is not supported: this process speaks 2"
+VERSION_ERROR = "protocol version 4 is not supported: this process speaks 2"
 
 
 @pytest.fixture
@@ -76,7 +76,7 @@ def test_data_of_earlier_build_opens(stopped_cluster, archive):
 
     # An older release refuses a directory only because of this field. It would take a new WAL entry for damage.
     for node in cluster.list_names("storage"):
-        assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 3
+        assert int.from_bytes((cluster.directory / node / "data/manifest").read_bytes()[4:8], "little") == 4
         assert "its copies are unverified" in cluster.read_log(node)
 
     if has_format_3:

@@ -192,7 +192,7 @@ TEST(SchemaTest, ConstraintsReachAReplicaAndSurviveFailover) {
 TEST(SchemaTest, RefusesAnotherFormatVersion) {
   RunWithServer([](TestServer& server) {
     stored::Entry relation;
-    relation.set_format_version(4);
+    relation.set_format_version(5);
     const auto transaction = server.engine->CreateTransaction(1000);
     transaction->Begin();
     transaction->BeginStatement(engine::Isolation::kReadCommitted, kNoDeadline, {});
@@ -200,7 +200,7 @@ TEST(SchemaTest, RefusesAnotherFormatVersion) {
     transaction->Commit();
     TestClient client(server);
     EXPECT_EQ(client.Query("SELECT * FROM a"), "0A000");
-    EXPECT_EQ(client.last_error_message, R"(relation "a" has format version 4, but this server reads at most 3)");
+    EXPECT_EQ(client.last_error_message, R"(relation "a" has format version 5, but this server reads at most 4)");
   });
 }
 
