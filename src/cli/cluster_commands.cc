@@ -397,15 +397,17 @@ void AddDsnCommand(CLI::App& parent) {
     const CLI::Option* proxy = nullptr;
     bool is_for_replicas = false;
     bool uses_socket = false;
+    bool uses_passfile = false;
   };
   const auto options = std::make_shared<Options>();
   const auto format_dsn = [options](const ClusterDirectory& cluster) {
     if (options->proxy->count() > 0) {
       return cluster.FormatProxyDsn(GetProxy(cluster, options->proxy_name), options->is_for_replicas,
-                                    options->uses_socket);
+                                    options->uses_socket, options->uses_passfile);
     }
-    if (options->server_name.empty()) return cluster.FormatDsn();
-    return cluster.FormatDsn(&cluster.GetConfig().GetProcess(ProcessKind::kServer, options->server_name));
+    if (options->server_name.empty()) return cluster.FormatDsn(nullptr, options->uses_passfile);
+    return cluster.FormatDsn(&cluster.GetConfig().GetProcess(ProcessKind::kServer, options->server_name),
+                             options->uses_passfile);
   };
   CLI::App& command =
       AddClusterCommand(parent, "dsn", "Print a libpq connection string, password included",
@@ -420,6 +422,8 @@ void AddDsnCommand(CLI::App& parent) {
   options->proxy = proxy;
   command.add_flag("--replicas", options->is_for_replicas, "Use the proxy's read port")->needs(proxy);
   command.add_flag("--socket", options->uses_socket, "Use the proxy's Unix socket")->needs(proxy);
+  command.add_flag("--passfile", options->uses_passfile,
+                   "Name a file instead of the password, for a command line, which other users can read");
 }
 
 void AddClusterCommands(CLI::App& app) {

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include <cstdio>
+#include <cstring>
 #include <exception>
 
 #include "cli/bench_command.h"
@@ -20,7 +21,22 @@ std::string FormatUsageError(const CLI::App* app, const CLI::Error& error) {
   return fmt::format("hexad: {}\nRun with --help for the usage.\n", cause);
 }
 
+// Returns the arguments in the reverse order that CLI11 takes. Overwrites each connection string in the originals,
+// which every local user can read, because it may have a password.
+std::vector<std::string> TakeArguments(int argument_count, char** arguments) {
+  std::vector<std::string> copies(arguments + 1, arguments + argument_count);
+  bool has_dsn_values = false;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const bool is_option = copies[index].starts_with("--");
+    if (is_option) has_dsn_values = copies[index].starts_with("--dsn") || copies[index].starts_with("--read-dsn");
+    const size_t offset = is_option ? std::min(copies[index].find('='), copies[index].size() - 1) + 1 : 0;
+    if (has_dsn_values) std::memset(arguments[index + 1] + offset, 'x', copies[index].size() - offset);
+  }
+  return {copies.rbegin(), copies.rend()};
+}
+
 int RunCommandLine(int argument_count, char** arguments) {
+  std::vector<std::string> reversed_arguments = TakeArguments(argument_count, arguments);
   CLI::App app("Hexad: a relational database on storage with six copies in three sites.", "hexad");
   app.set_version_flag("--version", "hexad " HEXAD_VERSION);
   app.require_subcommand(1);
@@ -38,7 +54,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   try {
     ThrowIfError(ConfigureLogging("error"), "configure logging");
     try {
-      app.parse(argument_count, arguments);
+      app.parse(reversed_arguments);
     } catch (const CLI::Success& request) {
       // Prints the help or the version.
       app.exit(request);

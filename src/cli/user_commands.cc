@@ -53,10 +53,15 @@ void CreateUser(const ClusterDirectory& cluster, ClusterClient& client, const Us
     throw CommandError("NAME: expected 1 to {} bytes of UTF-8 without control characters, got {:?}", kMaxUserNameBytes,
                        options.name);
   }
+  // GRANT reads the first as every role, and SET ROLE the second as no role. The prefix is that of built-in roles.
+  if (options.name == "public" || options.name == "none" || options.name.starts_with("pg_")) {
+    throw CommandError("NAME: {:?} is reserved in SQL, as are public, none and the prefix pg_", options.name);
+  }
   const std::string password = ObtainPassword(options);
   pb::User user;
   user.set_name(options.name);
   user.set_id(sql::LoadBigEndian<uint64_t>(server::GenerateSecret(sizeof(uint64_t))));
+  user.set_is_id_in_principal(true);
   user.set_scram_verifier(server::CreateScramVerifier(password));
   user.set_is_read_only(options.is_read_only);
   user.set_is_restricted(options.is_restricted);

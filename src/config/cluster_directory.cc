@@ -459,18 +459,19 @@ ClusterDirectory ClusterDirectory::RemoveProcess(const ProcessConfig& process) c
   return Save(file_, std::move(text));
 }
 
-std::string ClusterDirectory::FormatDsn(const ProcessConfig* server) const {
+std::string ClusterDirectory::FormatDsn(const ProcessConfig* server, bool uses_passfile) const {
   std::vector<std::string_view> hosts;
   std::vector<uint16_t> ports;
   for (const ProcessConfig* listed : server ? ProcessList{server} : config_.ListProcesses(ProcessKind::kServer)) {
     hosts.push_back(listed->host);
     ports.push_back(listed->service_port);
   }
-  return fmt::format("host={} port={} {}{}", fmt::join(hosts, ","), fmt::join(ports, ","), FormatLoginParameters(2s),
-                     server ? "" : " target_session_attrs=read-write");
+  return fmt::format("host={} port={} {}{}", fmt::join(hosts, ","), fmt::join(ports, ","),
+                     FormatLoginParameters(2s, uses_passfile), server ? "" : " target_session_attrs=read-write");
 }
 
-std::string ClusterDirectory::FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas, bool uses_socket) const {
+std::string ClusterDirectory::FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas, bool uses_socket,
+                                             bool uses_passfile) const {
   const std::filesystem::path socket_file = proxy.proxy.client_socket_file;
   if (uses_socket && socket_file.empty()) {
     throw CommandError("{}: proxy {} has no socket_directory", file_.string(), proxy.name);
@@ -479,15 +480,22 @@ std::string ClusterDirectory::FormatProxyDsn(const ProcessConfig& proxy, bool is
   // The client must outlast the proxy's own wait for a server, whose error says more.
   const auto connect_timeout = std::chrono::ceil<std::chrono::seconds>(proxy.proxy.server_wait_timeout) + 5s;
   return fmt::format("host={} port={} {}", host, is_for_replicas ? proxy.read_port : proxy.service_port,
-                     FormatLoginParameters(connect_timeout));
+                     FormatLoginParameters(connect_timeout, uses_passfile));
 }
 
-std::string ClusterDirectory::FormatLoginParameters(std::chrono::seconds connect_timeout) const {
+std::string ClusterDirectory::FormatLoginParameters(std::chrono::seconds connect_timeout, bool uses_passfile) const {
+  const std::string password = ReadFirstLine(GetPasswordFile());
+  const Path passfile = admin_.path / "pgpass";
+  if (uses_passfile) {
+    const std::string escaped_password =
+        boost::replace_all_copy(boost::replace_all_copy(password, "\\", "\\\\"), ":", "\\:");
+    WriteFile(passfile, fmt::format("*:*:*:{}:{}\n", kInitialUserName, escaped_password), kSecretFileMode);
+  }
   // With sslrootcert, sslmode=require verifies the server's certificate wherever that file exists.
   const std::string ca_file = QuoteDsnValue(GetAdminDirectory().GetCaFile());
-  return fmt::format("user={} password={} dbname=hexad sslmode=require sslrootcert={} connect_timeout={} {}",
-                     kInitialUserName, QuoteDsnValue(ReadFirstLine(GetPasswordFile())), ca_file,
-                     connect_timeout.count(), kDsnTcpTimeouts);
+  return fmt::format("user={} {} dbname=hexad sslmode=require sslrootcert={} connect_timeout={} {}", kInitialUserName,
+                     uses_passfile ? "passfile=" + QuoteDsnValue(passfile) : "password=" + QuoteDsnValue(password),
+                     ca_file, connect_timeout.count(), kDsnTcpTimeouts);
 }
 
 }  // namespace hexad

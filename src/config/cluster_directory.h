@@ -80,9 +80,11 @@ class ClusterDirectory {
   [[nodiscard]] ClusterDirectory RemoveProcess(const ProcessConfig& process) const;
 
   // A libpq connection string for `server`, or else one that finds the writer among all servers.
-  [[nodiscard]] std::string FormatDsn(const ProcessConfig* server = nullptr) const;
+  // With `uses_passfile` it names admin/pgpass, which this writes, instead of having the password.
+  [[nodiscard]] std::string FormatDsn(const ProcessConfig* server = nullptr, bool uses_passfile = false) const;
   // One for the writer or, if `is_for_replicas`, for a replica, through `proxy`.
-  [[nodiscard]] std::string FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas, bool uses_socket) const;
+  [[nodiscard]] std::string FormatProxyDsn(const ProcessConfig& proxy, bool is_for_replicas, bool uses_socket,
+                                           bool uses_passfile = false) const;
 
  private:
   ClusterDirectory(const Path& file, std::string text);
@@ -93,7 +95,7 @@ class ClusterDirectory {
   void CheckAuthorityCertificate() const;
   // Also throws if a password is empty.
   void CheckSecrets() const;
-  [[nodiscard]] std::string FormatLoginParameters(std::chrono::seconds connect_timeout) const;
+  [[nodiscard]] std::string FormatLoginParameters(std::chrono::seconds connect_timeout, bool uses_passfile) const;
   [[nodiscard]] const toml::table& GetTable(const ProcessConfig& process) const;
   [[nodiscard]] std::string FormatProcessFile(const ProcessConfig& process) const;
 

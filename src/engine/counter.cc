@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
+#include <tuple>
 
 #include "absl/cleanup/cleanup.h"
 #include "engine/error.h"
@@ -21,10 +22,11 @@ constexpr Duration kShortBlockDuration = 100ms;
 constexpr size_t kStateBytes = sizeof(int64_t) + 1;
 
 std::optional<int64_t> FindNextValue(CounterState state, const CounterRules& rules) {
-  if (!state.is_used) return state.value;
-  const __int128 next = __int128{state.value} + rules.increment;
+  const __int128 next = __int128{state.value} + (state.is_used ? rules.increment : 0);
   if (next >= rules.min_value && next <= rules.max_value) return static_cast<int64_t>(next);
-  if (!rules.cycles) return std::nullopt;
+  // Under other rules, the counter may also have moved before the first value.
+  const bool is_exhausted = rules.increment > 0 ? next > rules.max_value : next < rules.min_value;
+  if (is_exhausted && !rules.cycles) return std::nullopt;
   return rules.increment > 0 ? rules.min_value : rules.max_value;
 }
 
@@ -42,6 +44,10 @@ std::optional<int64_t> Counter::Advance(const CallContext& context, const Counte
     observed_lsn = std::max(observed_lsn, stored_lsn_);
     const std::optional<int64_t> value = FindNextValue(state_, rules);
     if (!value) return value;
+    if (std::tie(rules.increment, rules.min_value, rules.max_value) !=
+        std::tie(reserved_rules_.increment, reserved_rules_.min_value, reserved_rules_.max_value)) [[unlikely]] {
+      reserved_count_ = 0;
+    }
     if (reserved_count_ == 0) continue;
     --reserved_count_;
     state_ = {*value, true};
@@ -67,6 +73,7 @@ void Counter::ReserveBlock(const CallContext& context, const CounterRules& rules
 
   lock.lock();
   reserved_count_ = static_cast<int64_t>(step_count) + 1;
+  reserved_rules_ = rules;
   stored_lsn_ = lsn;
 }
 

@@ -48,6 +48,8 @@ class Counter {
   CounterState state_;
   // How many more values the stored state covers.
   int64_t reserved_count_ = 0;
+  // That count holds only for these.
+  CounterRules reserved_rules_;
   Lsn stored_lsn_;
 };
 

@@ -148,16 +148,14 @@ void Connection::OpenSession() {
   Login login = *std::exchange(login_, std::nullopt);
   const auto terminate = [this] { RequestTermination(); };
   const auto cancel_session = [this](engine::SessionId session_id) { context_.registry.CancelSession(session_id); };
-  const auto has_user = [&users = context_.users](const std::string& name) {
-    return users.HasUser(name, users.FindUser(name).id);
-  };
-  const auto is_unrestricted_user = [&users = context_.users](const std::string& name) {
+  const auto find_user = [&users = context_.users](const std::string& name) -> std::optional<sql::UserIdentity> {
     const UserCredentials credentials = users.FindUser(name);
-    return !credentials.is_restricted && users.HasUser(name, credentials.id);
+    if (!users.HasUser(name, credentials.id)) return std::nullopt;
+    return sql::UserIdentity{credentials.principal_id, credentials.is_restricted};
   };
   session_ = context_.database.CreateSession(
       {login.user, login.database, stream_->GetPeerAddress(), login.is_read_only, terminate, login.stays_read_only,
-       cancel_session, login.is_restricted, has_user, is_unrestricted_user},
+       cancel_session, login.is_restricted, login.principal_id, find_user},
       channel_);
   channel_.SetSession(*session_);
   processor_.emplace(*session_, channel_, context_.options);

@@ -166,6 +166,7 @@ void Handshake::Authenticate(Login& login, bool is_proxied) {
   }
   UserCredentials credentials = users_.FindUser(login.user);
   login.user_id = credentials.id;
+  login.principal_id = credentials.principal_id;
   login.is_read_only = credentials.is_read_only;
   login.is_restricted = credentials.is_restricted;
   ScramExchange exchange(std::move(credentials.verifier), channel_binding_, ScramExchange::GenerateNonce());

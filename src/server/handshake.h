@@ -26,6 +26,7 @@ struct CancelKey {
 struct Login {
   std::string user;
   uint64_t user_id = 0;
+  uint64_t principal_id = 0;
   std::string database;
   bool is_read_only = false;
   bool is_restricted = false;

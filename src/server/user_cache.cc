@@ -22,7 +22,8 @@ void UserCache::RefreshForever() {
     for (const pb::User& record : records.value_or(std::vector<pb::User>())) {
       if (record.is_removed()) continue;
       if (std::optional<ScramVerifier> verifier = ScramVerifier::Parse(record.scram_verifier())) {
-        users[record.name()] = {*std::move(verifier), record.is_read_only(), record.id(), record.is_restricted()};
+        users[record.name()] = {*std::move(verifier), record.is_read_only(), record.id(), record.is_restricted(),
+                                record.is_id_in_principal() ? record.id() : 0};
       } else {
         spdlog::warn("user {:?} has an invalid SCRAM verifier and cannot log in", record.name());
       }

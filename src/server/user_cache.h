@@ -24,6 +24,8 @@ struct UserCredentials {
   // See pb::User.
   uint64_t id = 0;
   bool is_restricted = false;
+  // See sql::MakePrincipal.
+  uint64_t principal_id = 0;
 };
 
 // The users as last read, so that logins continue while their source is down. Thread-safe.

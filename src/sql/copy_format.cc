@@ -28,8 +28,7 @@ constexpr std::string_view kControlLetters = "bfnrtv";
 
 // Other lines are validated field by field. This one may be a header that is skipped, and in another encoding it may
 // be the whole file, or fail for a misleading reason.
-void PrepareFirstLine(std::string& line) {
-  if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
+void ValidateFirstLine(const std::string& line) {
   try {
     ValidateText(line);
   } catch (engine::Error& error) {
@@ -117,14 +116,17 @@ CopyReader::CopyReader(CopyFormat format, std::function<std::optional<std::strin
       max_row_bytes_(max_row_bytes),
       special_bytes_{'\n', '\r', format_.is_csv ? format_.quote : '\\', format_.is_csv ? format_.escape : '\\'} {}
 
-std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header) {
+std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header, bool keeps_byte_order_mark) {
   if (!FillInput()) return std::nullopt;
   const bool is_first_row = ++line_number_ == 1;
   const bool has_line_ending = ReadLine();
   if (format_.is_csv)
     line_number_ += std::ranges::count(line_, line_ending_ == LineEnding::kCarriageReturn ? '\r' : '\n');
   if (is_header && !has_line_ending && line_.size() == 1) ThrowTruncatedHeader();
-  if (is_first_row) PrepareFirstLine(line_);
+  starts_with_byte_order_mark_ = is_first_row && line_.starts_with(kByteOrderMark);
+  if (starts_with_byte_order_mark_ && (!keeps_byte_order_mark || (line_ == kByteOrderMark && !has_line_ending)))
+    line_.erase(0, kByteOrderMark.size());
+  if (is_first_row) ValidateFirstLine(line_);
   if (line_.empty() && !has_line_ending) return std::nullopt;
   // As in PostgreSQL, CSV has a value there unless a line ending follows.
   if (line_ == kEndOfDataMarker && (has_line_ending || !format_.is_csv)) {

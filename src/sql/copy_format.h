@@ -24,8 +24,8 @@ struct CopyFormat {
 using CopyField = std::optional<std::string_view>;
 
 // Splits a byte stream into rows of unescaped fields, in memory bounded by one row. Like PostgreSQL, it takes the
-// line ending (LF, CRLF or CR) from the first line. It also skips a UTF-8 byte order mark, and refuses data after the
-// end-of-data marker instead of ignoring it. Its session's fiber owns it.
+// line ending (LF, CRLF or CR) from the first line. By default it also skips a UTF-8 byte order mark, and refuses data
+// after the end-of-data marker instead of ignoring it. Its session's fiber owns it.
 class CopyReader {
  public:
   static constexpr size_t kDefaultMaxRowBytes = size_t{64} << 20;
@@ -34,9 +34,11 @@ class CopyReader {
   CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data,
              size_t max_row_bytes = kDefaultMaxRowBytes);
   // Returns std::nullopt after the last row, having consumed all input. The fields are valid until the next call.
-  std::optional<std::span<const CopyField>> ReadRow(bool is_header = false);
+  std::optional<std::span<const CopyField>> ReadRow(bool is_header = false, bool keeps_byte_order_mark = false);
   // For error messages: the one-based number of the line on which the last row ended. Quoted line endings count.
   [[nodiscard]] uint64_t GetLineNumber() const { return line_number_; }
+  // True if the last row is the first of the input, and started with U+FEFF.
+  [[nodiscard]] bool StartsWithByteOrderMark() const { return starts_with_byte_order_mark_; }
   // True if the last row's line has no characters.
   [[nodiscard]] bool IsLineEmpty() const { return line_.empty(); }
 
@@ -61,6 +63,7 @@ class CopyReader {
   bool is_input_exhausted_ = false;
   LineEnding line_ending_ = LineEnding::kUnknown;
   uint64_t line_number_ = 0;
+  bool starts_with_byte_order_mark_ = false;
   // Unescaped in place; `fields_` points into it.
   std::string line_;
   std::vector<CopyField> fields_;

@@ -195,6 +195,12 @@ class Session {
   virtual void ClearCancellation() = 0;
 };
 
+struct UserIdentity {
+  // See MakePrincipal.
+  uint64_t principal_id = 0;
+  bool is_restricted = false;
+};
+
 struct SessionOptions {
   std::string user;
   std::string database;
@@ -208,10 +214,10 @@ struct SessionOptions {
   std::function<void(engine::SessionId)> cancel_session{};
   // The user has only the privileges that it has been granted, and those of what it owns.
   bool is_restricted_user = false;
-  // Optional. Whether a user of that name can log in. May suspend.
-  std::function<bool(const std::string&)> has_user{};
-  // The same, for a user that is not restricted.
-  std::function<bool(const std::string&)> is_unrestricted_user{};
+  // See MakePrincipal.
+  uint64_t principal_id = 0;
+  // Optional. Returns the user of that name, if one can log in. May suspend.
+  std::function<std::optional<UserIdentity>(const std::string&)> find_user{};
 };
 
 // State that sessions share: the schema cache and the session list. Thread-safe.

@@ -68,6 +68,8 @@ struct ValueContext {
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   // May be null only if no value is of an enum type or names an object.
   ObjectResolver* resolver = nullptr;
+  // The modifier of the column for which text is read. It gives the unit of a bare number in an interval.
+  int32_t type_modifier = -1;
 };
 
 // A built-in type that is not an array type.

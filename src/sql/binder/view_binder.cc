@@ -6,6 +6,7 @@
 #include "sql/catalog/system_views.h"
 #include "sql/catalog/view.h"
 #include "sql/limits.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 
@@ -64,6 +65,10 @@ std::unique_ptr<Query> QueryBinder::BindViewQuery(const Table& view) {
         visible_ctes_ = std::move(ctes);
         open_views_.pop_back();
       };
+  Authorizer& authorizer = binder_.GetContext().authorizer;
+  const absl::Cleanup restore_checks = [&authorizer, was_binding_view = authorizer.SetIsBindingView(true)] {
+    authorizer.SetIsBindingView(was_binding_view);
+  };
   std::unique_ptr<Query> query = BindQuery(statements[0]->GetRoot());
   if (!std::ranges::equal(query->columns, view.columns, {}, &ResultColumn::type, &Column::type)) {
     throw Error(sql_state::kDatatypeMismatch, R"(the query of view "{}" no longer has the types of its columns)",

@@ -5,6 +5,7 @@
 #include "sql/catalog/system_views.h"
 #include "sql/catalog/type_names.h"
 #include "sql/parser/identifier.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/types/array.h"
 
 namespace hexad::sql {
@@ -37,7 +38,7 @@ const EnumType& CatalogObjectResolver::GetEnumType(TypeId type) {
 
 Oid CatalogObjectResolver::ParseObjectName(TypeId type, std::string_view text) {
   catalog_.RecordDependencyOnAllObjects();
-  if (type == TypeId::kRegtype) return static_cast<Oid>(ParseTypeName(text, catalog_).id);
+  if (type == TypeId::kRegtype) return static_cast<Oid>(ParseTypeName(text, context_).id);
   const std::vector<std::string> parts = ParseDottedName(text);
   if (type == TypeId::kRegproc) {
     if (const std::optional<Oid> oid = FindProcedureOid(parts.back())) return *oid;
@@ -56,6 +57,8 @@ Oid CatalogObjectResolver::ParseObjectName(TypeId type, std::string_view text) {
 Oid CatalogObjectResolver::ResolveRelationOid(QualifiedName name) {
   if (const Table* view = catalog_.ResolveSystemView(name)) return view->oid;
   const std::shared_ptr<const Catalog> part = catalog_.ResolveRelation(name);
+  if (part->HasRelation(part->key))
+    context_.authorizer.CheckNameLookup(std::string(SplitRelationKey(part->key).schema));
   if (const Table* table = part->FindTable(part->key)) return table->oid;
   if (const Oid oid = part->FindNamedOid(part->key); oid != 0) return oid;
   if (part->HasRelation(part->key)) {

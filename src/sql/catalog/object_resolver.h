@@ -8,7 +8,8 @@ namespace hexad::sql {
 // Its session's fiber owns it.
 class CatalogObjectResolver final : public ObjectResolver {
  public:
-  explicit CatalogObjectResolver(SessionCatalog& catalog) : catalog_(catalog) {}
+  // `context` may still be under construction.
+  CatalogObjectResolver(SessionCatalog& catalog, ExecutionContext& context) : catalog_(catalog), context_(context) {}
 
   const EnumType& GetEnumType(TypeId type) override;
   Oid ParseObjectName(TypeId type, std::string_view text) override;
@@ -20,6 +21,7 @@ class CatalogObjectResolver final : public ObjectResolver {
   std::optional<std::string> FormatUserTypeName(TypeId type);
 
   SessionCatalog& catalog_;
+  ExecutionContext& context_;
 };
 
 // For speculation, which must not suspend and may run outside a transaction. Throws for what the session has not

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "sql/expression/coercion.h"
+#include "sql/privileges/authorizer.h"
 #include "sql/types/array.h"
 
 namespace hexad::sql {
@@ -57,9 +58,13 @@ const ast::TypeName* FindCastType(const ast::Node& root) {
 
 }  // namespace
 
-Type ResolveType(const ParsedStatement& statement, const ast::TypeName& name, SessionCatalog& catalog) {
+Type ResolveType(const ParsedStatement& statement, const ast::TypeName& name, ExecutionContext& context) {
   RejectFeatureIf(name.setof != 0, "SETOF");
-  const TypeId id = ResolveTypeId(GetQualifiedName(HEXAD_AST_LIST(name, names)), catalog);
+  const TypeId id = ResolveTypeId(GetQualifiedName(HEXAD_AST_LIST(name, names)), context.catalog);
+  if (IsUserType(id) && context.authorizer.IsRestricted()) {
+    const std::string schema = context.object_resolver.GetEnumType(GetScalarType(id)).schema;
+    context.authorizer.CheckNameLookup(schema);
+  }
   std::vector<int64_t> arguments;
   for (const ast::Node* node : HEXAD_AST_LIST(name, typmods))
     arguments.push_back(ReadModifierArgument(statement, *node));
@@ -67,11 +72,11 @@ Type ResolveType(const ParsedStatement& statement, const ast::TypeName& name, Se
   return {name.n_array_bounds > 0 ? GetArrayType(id) : id, MakeType(GetScalarType(id), arguments).modifier};
 }
 
-Type ParseTypeName(std::string_view text, SessionCatalog& catalog) {
+Type ParseTypeName(std::string_view text, ExecutionContext& context) {
   const auto statements = Parser(0).ParseQuery(fmt::format("SELECT NULL::{}", text));
   const ast::TypeName* name = statements.size() == 1 ? FindCastType(statements[0]->GetRoot()) : nullptr;
   if (name == nullptr) throw Error(sql_state::kSyntaxError, R"(invalid type name "{}")", text);
-  return ResolveType(*statements[0], *name, catalog);
+  return ResolveType(*statements[0], *name, context);
 }
 
 void CheckSchemaExists(std::string_view schema, SessionCatalog& catalog) {

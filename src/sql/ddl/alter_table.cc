@@ -3,6 +3,7 @@
 
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/roles.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_change.h"
@@ -251,10 +252,10 @@ class TableAlterer {
   }
 
   void ChangeOwner(const Command& command) {
-    table_.owner = ResolveNewOwner(context_, *command.newowner);
+    sql::ChangeOwner(context_, table_, *command.newowner);
     for (const Column& column : table_.columns) {
       for (const Oid oid : column.owned_sequences)
-        ChangeSequence(context_, oid, [this](Sequence& sequence) { sequence.owner = table_.owner; });
+        ChangeSequence(context_, oid, [this](Sequence& sequence) { SetOwner(sequence, table_.owner); });
     }
   }
 
@@ -354,7 +355,8 @@ void ExecuteAlterTable(Binder& binder, const ast::AlterTable& statement) {
        FindRelationKind(context, name) == RelationKind::kSequence)) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (!sequence) return ReportMissingRelation(context, name, statement.missing_ok != 0);
-    sequence->owner = ResolveNewOwner(context, *statement.cmds[statement.n_cmds - 1]->alter_table_cmd->newowner);
+    for (const ast::Node* node : HEXAD_AST_LIST(statement, cmds))
+      ChangeOwner(context, *sequence, *node->alter_table_cmd->newowner);
     return StoreSequence(context, *sequence);
   }
   // Writers enforce a constraint from the moment it is added, so its validation need not exclude them.

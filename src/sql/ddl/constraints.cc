@@ -10,6 +10,26 @@
 namespace hexad::sql {
 namespace {
 
+struct OperatorClass {
+  std::string_view name;
+  std::array<TypeId, 2> types;
+};
+
+// With the C collation, each of these gives the default order of its type.
+constexpr auto kOperatorClasses = std::to_array<OperatorClass>({
+    {"text_ops", {TypeId::kText, TypeId::kVarchar}},
+    {"text_pattern_ops", {TypeId::kText, TypeId::kVarchar}},
+    {"varchar_ops", {TypeId::kText, TypeId::kVarchar}},
+    {"varchar_pattern_ops", {TypeId::kText, TypeId::kVarchar}},
+    {"bpchar_ops", {TypeId::kChar, TypeId::kChar}},
+    {"bpchar_pattern_ops", {TypeId::kChar, TypeId::kChar}},
+});
+
+const OperatorClass* FindOperatorClass(std::string_view name) {
+  const auto* const entry = std::ranges::find(kOperatorClasses, name, &OperatorClass::name);
+  return entry == kOperatorClasses.end() ? nullptr : entry;
+}
+
 // The integer type that a name such as bigserial stands for.
 std::optional<TypeId> FindSerialType(const ast::TypeName& type_name) {
   if (type_name.n_names != 1) return std::nullopt;
@@ -148,9 +168,20 @@ void CheckIndexColumnCount(size_t column_count) {
     throw Error(sql_state::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexColumns);
 }
 
+bool IsOperatorClass(std::string_view name) { return FindOperatorClass(name) != nullptr; }
+
+bool IsDefaultOperatorClass(std::string_view name) { return name == "text_ops" || name == "bpchar_ops"; }
+
 void CheckKeyTypes(const Table& table, const Index& index) {
   for (size_t position = 0; position < index.columns.size(); ++position) {
-    if (const TypeId type = table.GetKeyType(index, position).id; !HasOrdering(type)) {
+    const TypeId type = table.GetKeyType(index, position).id;
+    const OperatorClass* const operator_class =
+        position < index.options.size() ? FindOperatorClass(index.options[position].operator_class) : nullptr;
+    if (operator_class != nullptr && std::ranges::count(operator_class->types, type) == 0) {
+      throw Error(sql_state::kDatatypeMismatch, R"(operator class "{}" does not accept data type {})",
+                  operator_class->name, FormatTypeName({type}));
+    }
+    if (!HasOrdering(type)) {
       throw Error(sql_state::kUndefinedObject,
                   R"(data type {} has no default operator class for access method "btree")", FormatTypeName({type}));
     }
@@ -200,8 +231,7 @@ void NameIndex(ExecutionContext& context, const Table& table, Index& index, std:
     index.name =
         GenerateName(context, table.name, label == "pkey" ? "" : JoinDistinctKeyNames(table, index, expression_names),
                      label, [&](std::string_view name) {
-                       return !conflicts_with_check(name) &&
-                              context.catalog.InsertEntry(MakeRelationKey({table.schema, name}), EncodeNameEntry(0));
+                       return !conflicts_with_check(name) && TryReserveRelationName(context, {table.schema, name});
                      });
     return;
   }

@@ -45,7 +45,10 @@ Identity GetIdentity(const ast::Constraint& constraint);
 
 // Throws 54011.
 void CheckIndexColumnCount(size_t column_count);
-// Throws 42704 if a key has no ordering.
+bool IsOperatorClass(std::string_view name);
+// Whether a key has it if it names no class.
+bool IsDefaultOperatorClass(std::string_view name);
+// Throws 42804 if a key's operator class does not accept its type, and 42704 if that type has no order.
 void CheckKeyTypes(const Table& table, const Index& index);
 // Throws 42P17 if an expression or the predicate can change its value for an unchanged row.
 void CheckIndexIsImmutable(const Index& index);

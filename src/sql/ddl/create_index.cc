@@ -1,6 +1,3 @@
-#include <algorithm>
-#include <array>
-
 #include "sql/ddl/concurrent_index_build.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/statements.h"
@@ -9,38 +6,20 @@
 namespace hexad::sql {
 namespace {
 
-// With the C collation, each of these gives the default order of its type.
-constexpr auto kOperatorClasses = std::to_array<std::pair<std::string_view, std::array<TypeId, 2>>>({
-    {"text_ops", {TypeId::kText, TypeId::kVarchar}},
-    {"text_pattern_ops", {TypeId::kText, TypeId::kVarchar}},
-    {"varchar_ops", {TypeId::kText, TypeId::kVarchar}},
-    {"varchar_pattern_ops", {TypeId::kText, TypeId::kVarchar}},
-    {"bpchar_ops", {TypeId::kChar, TypeId::kChar}},
-    {"bpchar_pattern_ops", {TypeId::kChar, TypeId::kChar}},
-});
-
-// The types that the element's operator class accepts, or null if it names none.
-const std::array<TypeId, 2>* FindAcceptedTypes(const ast::IndexElement& element) {
-  if (element.n_opclass == 0) return nullptr;
+// Empty if the element names none.
+std::string_view GetOperatorClass(const ast::IndexElement& element) {
+  if (element.n_opclass == 0) return {};
   const std::string_view name = GetBuiltinName(HEXAD_AST_LIST(element, opclass));
-  const auto* entry = std::ranges::find(kOperatorClasses, name, [](const auto& candidate) { return candidate.first; });
-  if (entry == kOperatorClasses.end() || element.n_opclassopts > 0)
-    RejectFeature(fmt::format("operator class {}", name));
-  return &entry->second;
+  if (!IsOperatorClass(name) || element.n_opclassopts > 0) RejectFeature(fmt::format("operator class {}", name));
+  return name;
 }
 
-KeyOptions DescribeKeyOptions(const ast::IndexElement& element, TypeId type) {
+KeyOptions DescribeKeyOptions(const ast::IndexElement& element) {
   KeyOptions options{.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC};
   options.are_nulls_first = element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
                                 ? options.is_descending
                                 : element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
-  if (const std::array<TypeId, 2>* types = FindAcceptedTypes(element)) {
-    options.operator_class = GetBuiltinName(HEXAD_AST_LIST(element, opclass));
-    if (std::ranges::count(*types, type) == 0) {
-      throw Error(sql_state::kDatatypeMismatch, R"(operator class "{}" does not accept data type {})",
-                  options.operator_class, FormatTypeName({type}));
-    }
-  }
+  options.operator_class = GetOperatorClass(element);
   return options;
 }
 
@@ -65,7 +44,7 @@ Index DescribeNamedKeys(const Binder& statement_binder, const ast::CreateIndex& 
       const std::string_view name = DeriveColumnName(*element.expr);
       expression_names.push_back(name == "?column?" ? "expr" : name);
     }
-    index.options.push_back(DescribeKeyOptions(element, table.GetKeyType(index, index.options.size()).id));
+    index.options.push_back(DescribeKeyOptions(element));
   }
   for (const ast::Node* node : HEXAD_AST_LIST(statement, index_including_params)) {
     index.included_columns.push_back(table.GetColumnIndex(node->index_elem->name));
@@ -84,7 +63,7 @@ void CheckCreateIndexSyntax(const ast::CreateIndex& statement) {
   GetQualifiedName(*statement.relation);
   for (const ast::Node* node : HEXAD_AST_LIST(statement, index_params)) {
     RejectFeatureIf(node->index_elem->n_collation > 0, "COLLATE");
-    FindAcceptedTypes(*node->index_elem);
+    GetOperatorClass(*node->index_elem);
   }
   for (const ast::Node* node : HEXAD_AST_LIST(statement, index_including_params)) {
     RejectFeatureIf(node->index_elem->expr != nullptr, "an expression in INCLUDE");

@@ -60,7 +60,7 @@ void AddConstraints(Binder& binder, std::span<const DeclaredConstraint> constrai
 Table DescribeTable(Binder& binder, const ast::CreateTable& statement, std::string schema, Declarations& declarations) {
   Table table{.name = statement.relation->relname,
               .schema = std::move(schema),
-              .owner = binder.GetContext().authorizer.GetCurrentRole()};
+              .owner = binder.GetContext().authorizer.GetCurrentPrincipal()};
   table.key = MakeRelationKey({table.schema, table.name});
   for (const ast::Node* element : HEXAD_AST_LIST(statement, table_elts)) {
     if (element->node_case == HEXAD_AST_KIND(COLUMN_DEF)) {

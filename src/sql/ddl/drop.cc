@@ -67,7 +67,6 @@ class ObjectDropper {
 
   bool DropSchema(QualifiedName name) {
     if (!LockSchema(context_, name.name, TreeLockMode::kExclusive)) return false;
-    const SchemaContents contents = ListSchemaContents(context_, name.name);
     const auto drop_all = [&](const std::vector<std::string>& names, std::string_view kind, auto drop) {
       for (const std::string& object_name : names) {
         if (!is_cascade_)
@@ -75,11 +74,12 @@ class ObjectDropper {
         (this->*drop)({name.name, object_name});
       }
     };
-    drop_all(contents.tables, "Table", &ObjectDropper::DropTableOrView);
-    DropDependentsOfTables();
-    drop_all(contents.sequences, "Sequence", &ObjectDropper::DropNamedSequence);
-    drop_all(contents.types, "Type", &ObjectDropper::DropType);
-    EraseSchema(context_, name.name);
+    EraseSchema(context_, name.name, [&](const SchemaContents& contents) {
+      drop_all(contents.tables, "Table", &ObjectDropper::DropTableOrView);
+      DropDependentsOfTables();
+      drop_all(contents.sequences, "Sequence", &ObjectDropper::DropNamedSequence);
+      drop_all(contents.types, "Type", &ObjectDropper::DropType);
+    });
     return true;
   }
 

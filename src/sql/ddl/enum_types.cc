@@ -65,6 +65,7 @@ void CheckLacksType(ExecutionContext& context, QualifiedName name) {
 }
 
 void ReserveTypeName(ExecutionContext& context, QualifiedName name, Oid oid) {
+  context.authorizer.CheckSchemaPrivilege(name.schema, privilege::kCreate);
   if (FindRelationKind(context, name) == RelationKind::kTable ||
       !context.catalog.InsertEntry(MakeTypeKey(name), EncodeNameEntry(oid))) {
     ThrowDuplicateType(name);
@@ -82,7 +83,7 @@ void ExecuteCreateEnum(Binder& binder, const PgQuery__CreateEnumStmt& statement)
   const QualifiedName name = GetQualifiedName(HEXAD_AST_LIST(statement, type_name));
   EnumType type{.schema = LockCreationSchema(context, name.schema),
                 .name = std::string(name.name),
-                .owner = context.authorizer.GetCurrentRole()};
+                .owner = context.authorizer.GetCurrentPrincipal()};
   type.oid = ReserveObjectOid(context);
   ReserveTypeName(context, {type.schema, type.name}, type.oid);
   CheckLabelCount(statement.n_vals);

@@ -72,8 +72,15 @@ class PrivilegeChanger {
     }
     for (const ast::Node* node : HEXAD_AST_LIST(statement_, grantees)) {
       const std::string grantee = ResolveGrantee(*node->role_spec);
-      if (statement_.is_grant == 0 && object.access.HasGrantee(grantee)) revoked_grantees_.insert(grantee);
-      object.access.ChangePrivileges(object.owner, grantee, privileges, statement_.is_grant != 0);
+      const std::string principal = grantee == kPublicRole ? grantee : context_.authorizer.ResolvePrincipal(grantee);
+      // A REVOKE also applies to the removed users of that name.
+      for (const AccessList::Grant& grant :
+           statement_.is_grant == 0 ? object.access.grants : std::vector<AccessList::Grant>()) {
+        if (GetPrincipalName(grant.grantee) != grantee) continue;
+        revoked_grantees_.insert(grantee);
+        object.access.ChangePrivileges(object.owner, grant.grantee, privileges, /*is_granted=*/false);
+      }
+      object.access.ChangePrivileges(object.owner, principal, privileges, statement_.is_grant != 0);
     }
   }
 

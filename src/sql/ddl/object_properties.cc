@@ -3,6 +3,7 @@
 
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enum_types.h"
+#include "sql/ddl/roles.h"
 #include "sql/ddl/schemas.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
@@ -116,18 +117,20 @@ void RenameSchema(ExecutionContext& context, const std::string& old_name, const 
   schema.name = new_name;
   if (!InsertSchema(context, schema))
     throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", new_name);
-  const SchemaContents contents = ListSchemaContents(context, old_name);
-  for (const std::string& name : contents.tables) {
-    if (std::optional<Table> table = LockTableOrView(context, {old_name, name}))
-      MoveTable(context, std::move(*table), new_name, name);
-  }
-  for (const std::string& name : contents.sequences) {
-    if (std::optional<Sequence> sequence = LockSequence(context, {old_name, name}))
-      MoveSequence(context, *sequence, new_name, name);
-  }
-  for (const std::string& name : contents.types)
-    MoveType(context, LockExistingEnumType(context, {old_name, name}), new_name, name);
-  EraseSchema(context, old_name);
+  EraseSchema(context, old_name, [&](const SchemaContents& contents) {
+    for (const std::string& name : contents.tables) {
+      if (std::optional<Table> table = LockTableOrView(context, {old_name, name}))
+        MoveTable(context, std::move(*table), new_name, name);
+    }
+    for (const std::string& name : contents.sequences) {
+      if (std::optional<Sequence> sequence = LockSequence(context, {old_name, name}))
+        MoveSequence(context, *sequence, new_name, name);
+    }
+    for (const std::string& name : contents.types) {
+      if (std::optional<EnumType> type = LockEnumType(context, {old_name, name}, TreeLockMode::kWriteExclusive))
+        MoveType(context, std::move(*type), new_name, name);
+    }
+  });
 }
 
 // Calls `change` for the type or the schema that `object` names, and stores that.
@@ -201,7 +204,7 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
 void ExecuteChangeOwner(Binder& binder, const PgQuery__AlterOwnerStmt& statement) {
   ExecutionContext& context = binder.GetContext();
   ChangeTypeOrSchema(context, statement.object_type, *statement.object,
-                     [&](auto& object) { object.owner = ResolveNewOwner(context, *statement.newowner); });
+                     [&](auto& object) { ChangeOwner(context, object, *statement.newowner); });
 }
 
 void ExecuteComment(Binder& binder, const PgQuery__CommentStmt& statement) {

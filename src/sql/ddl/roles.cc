@@ -26,6 +26,17 @@ void ChangeRoles(ExecutionContext& context, std::string_view action, absl::Funct
   context.catalog.PutEntry(kRolesKey, entry);
 }
 
+// A user that was created before format version 4 has the principal that a role of its name would get.
+void CheckLacksGrantsOfRemovedUser(const Catalog& catalog, const std::string& name) {
+  const auto has_grant = [&name](const auto& entry) { return entry.second.access.HasGrantee(name); };
+  if (std::ranges::any_of(catalog.tables, has_grant) || std::ranges::any_of(catalog.sequences, has_grant) ||
+      std::ranges::any_of(catalog.schemas, has_grant) ||
+      std::ranges::any_of(catalog.roles, [&name](const auto& role) { return role.second.contains(name); })) {
+    throw Error(sql_state::kDuplicateObject,
+                R"(the removed user "{}" still has privileges or roles: revoke them, or choose another name)", name);
+  }
+}
+
 void CheckLacksDependents(const Catalog& catalog, const std::string& role) {
   const auto check_objects = [&role](std::string_view kind, const auto& objects) {
     for (const auto& [key, object] : objects) {
@@ -88,6 +99,7 @@ void ExecuteCreateRole(Binder& binder, const PgQuery__CreateRoleStmt& statement)
     if (name.starts_with("pg_")) throw Error(sql_state::kReservedName, R"(role name "{}" is reserved)", name);
     if (context.authorizer.IsKnownRole(name))
       throw Error(sql_state::kDuplicateObject, R"(role "{}" already exists)", name);
+    CheckLacksGrantsOfRemovedUser(*context.catalog.GetWhole(), name);
     roles.try_emplace(name);
   });
 }
@@ -121,7 +133,8 @@ void ExecuteGrantRole(Binder& binder, const PgQuery__GrantRoleStmt& statement) {
       for (const ast::Node* member_node : HEXAD_AST_LIST(statement, grantee_roles)) {
         const std::string member = ResolveRole(context, *member_node->role_spec);
         // The member may be a user that has been removed.
-        if (statement.is_grant == 0 && role->second.erase(member) > 0) continue;
+        const auto has_name = [&member](const std::string& principal) { return GetPrincipalName(principal) == member; };
+        if (statement.is_grant == 0 && std::erase_if(role->second, has_name) > 0) continue;
         CheckRoleExists(context, member);
         if (statement.is_grant == 0) {
           context.SendWarning(sql_state::kWarning,
@@ -129,7 +142,7 @@ void ExecuteGrantRole(Binder& binder, const PgQuery__GrantRoleStmt& statement) {
         } else if (ListInheritedRoles(roles, name).contains(member)) {
           throw Error(sql_state::kInvalidGrantOperation, R"(role "{}" is a member of role "{}")", name, member);
         } else {
-          role->second.insert(member);
+          role->second.insert(context.authorizer.ResolvePrincipal(member));
         }
       }
     }

@@ -51,6 +51,16 @@ std::optional<Table> LockRelation(ExecutionContext& context, QualifiedName name,
   });
 }
 
+bool HasObjectWithOid(const Catalog& catalog, Oid oid) {
+  const auto has_check = [oid](const auto& entry) {
+    return std::ranges::count(entry.second.checks, oid, &Check::oid) > 0;
+  };
+  return catalog.relation_keys.contains(oid) || catalog.foreign_key_tables.contains(oid) ||
+         catalog.sequences.contains(oid) || catalog.enum_types.contains(oid) ||
+         std::ranges::any_of(catalog.schemas, [oid](const auto& entry) { return entry.second.oid == oid; }) ||
+         std::ranges::any_of(catalog.tables, has_check);
+}
+
 }  // namespace
 
 void BeginLatestSnapshot(ExecutionContext& context) {
@@ -149,7 +159,7 @@ std::string FindCreationSchema(ExecutionContext& context, std::string_view schem
     schema = schemas.front();
   }
   if (IsSystemSchema(schema))
-    throw Error(sql_state::kInsufficientPrivilege, R"(cannot create an object in system schema "{}")", schema);
+    context.authorizer.Refuse(fmt::format(R"(cannot create an object in system schema "{}")", schema));
   RejectFeatureIf(schema == "pg_temp", "a TEMPORARY object");
   return std::string(schema);
 }
@@ -166,10 +176,21 @@ std::string LockCreationSchema(ExecutionContext& context, std::string_view schem
   }
 }
 
-Oid GenerateOid(ExecutionContext& context) { return MakeOid(context.transaction.GenerateUniqueId()); }
+Oid GenerateOid(ExecutionContext& context) {
+  while (true) {
+    const uint64_t unique_id = context.transaction.GenerateUniqueId();
+    const Oid oid = MakeOid(unique_id);
+    // Row keys use unique ids too, and OIDs repeat after about 2^29 of those.
+    const bool has_wrapped = oid != kFirstUserOid + 2 * unique_id;
+    const auto is_taken = [&] { return has_wrapped && HasObjectWithOid(*context.catalog.GetWhole(), oid); };
+    if (is_taken()) continue;
+    // Waits for a transaction that has generated the same OID, and has not yet committed its object.
+    context.catalog.LockObject(oid, TreeLockMode::kWriteExclusive);
+    if (!is_taken()) return oid;
+  }
+}
 
 Oid ReserveObjectOid(ExecutionContext& context) {
-  // OIDs repeat after 2^29 unique ids.
   while (true) {
     const Oid oid = GenerateOid(context);
     if (context.catalog.InsertEntry(MakeObjectKey(oid), EncodeNameEntry(0))) return oid;
@@ -184,14 +205,13 @@ std::string ResolveRole(const ExecutionContext& context, const PgQuery__RoleSpec
                                                                      : context.authorizer.GetCurrentRole();
 }
 
-std::string ResolveNewOwner(ExecutionContext& context, const PgQuery__RoleSpec& role) {
-  std::string owner = ResolveRole(context, role);
-  context.authorizer.CheckMembership(owner);
-  return owner;
+bool TryReserveRelationName(ExecutionContext& context, QualifiedName name, Oid oid) {
+  context.authorizer.CheckSchemaPrivilege(name.schema, privilege::kCreate);
+  return context.catalog.InsertEntry(MakeRelationKey(name), EncodeNameEntry(oid));
 }
 
 bool ReserveRelationName(ExecutionContext& context, QualifiedName name, bool if_not_exists, Oid oid) {
-  if (context.catalog.InsertEntry(MakeRelationKey(name), EncodeNameEntry(oid))) return true;
+  if (TryReserveRelationName(context, name, oid)) return true;
   if (!if_not_exists) throw Error(sql_state::kDuplicateTable, R"(relation "{}" already exists)", name.name);
   context.SendNotice(sql_state::kDuplicateTable, fmt::format(R"(relation "{}" already exists, skipping)", name.name));
   return false;

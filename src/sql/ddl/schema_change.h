@@ -48,15 +48,17 @@ void StoreTable(ExecutionContext& context, const Table& table);
 std::string FindCreationSchema(ExecutionContext& context, std::string_view schema);
 // The same, and keeps it from being dropped. The role needs CREATE on it.
 std::string LockCreationSchema(ExecutionContext& context, std::string_view schema);
+// An OID that no object has, not even an uncommitted one.
 Oid GenerateOid(ExecutionContext& context);
 // The OID of a new sequence or type, whose entry the caller stores.
 Oid ReserveObjectOid(ExecutionContext& context);
+// The name, not the principal.
 std::string ResolveRole(const ExecutionContext& context, const PgQuery__RoleSpec& role);
-// Throws 42501 unless the current role is a member of `role`.
-std::string ResolveNewOwner(ExecutionContext& context, const PgQuery__RoleSpec& role);
 
-// Reserves the name of a new relation, which refers to `oid` if that is a sequence's. If it is taken, throws 42P07, or
-// with `if_not_exists` returns false.
+// Reserves the name of a new relation, which refers to `oid` if that is a sequence's. Returns false if it is taken. The
+// role needs CREATE on the schema.
+bool TryReserveRelationName(ExecutionContext& context, QualifiedName name, Oid oid = 0);
+// The same, but if the name is taken it throws 42P07, or with `if_not_exists` sends a notice.
 bool ReserveRelationName(ExecutionContext& context, QualifiedName name, bool if_not_exists = false, Oid oid = 0);
 // Joins the parts as PostgreSQL does, shortening the longer one, and numbers the label until `try_name` accepts it.
 std::string GenerateName(ExecutionContext& context, std::string_view table_name, std::string_view column_names,

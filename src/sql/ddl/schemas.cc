@@ -6,8 +6,7 @@
 namespace hexad::sql {
 
 std::optional<Schema> LockSchema(ExecutionContext& context, std::string_view name, engine::TreeLockMode mode) {
-  if (IsSystemSchema(name))
-    throw Error(sql_state::kInsufficientPrivilege, R"(system schema "{}" cannot be changed)", name);
+  if (IsSystemSchema(name)) context.authorizer.Refuse(fmt::format(R"(system schema "{}" cannot be changed)", name));
   for (Oid locked_oid = 0;;) {
     const Schema* schema = context.catalog.FindSchema(name);
     if (schema == nullptr) return std::nullopt;
@@ -41,7 +40,14 @@ void StoreSchema(ExecutionContext& context, const Schema& schema) {
   context.catalog.PutEntry(MakeSchemaKey(schema.name), EncodeEntry(schema));
 }
 
-void EraseSchema(ExecutionContext& context, std::string_view name) {
+void EraseSchema(ExecutionContext& context, std::string_view name,
+                 absl::FunctionRef<void(const SchemaContents&)> remove_contents) {
+  while (true) {
+    context.transaction.CheckForInterrupt();
+    const SchemaContents contents = ListSchemaContents(context, name);
+    if (contents.tables.empty() && contents.sequences.empty() && contents.types.empty()) break;
+    remove_contents(contents);
+  }
   const std::string key = MakeSchemaKey(name);
   name == kUserSchema ? context.catalog.PutEntry(key, EncodeDroppedSchemaEntry()) : context.catalog.EraseEntry(key);
 }
@@ -65,7 +71,7 @@ void ExecuteCreateSchema(Binder& binder, const PgQuery__CreateSchemaStmt& statem
       statement.authrole == nullptr ? context.authorizer.GetCurrentRole() : ResolveRole(context, *statement.authrole);
   const Schema schema{.oid = GenerateOid(context),
                       .name = IsPresent(statement.schemaname) ? statement.schemaname : owner,
-                      .owner = owner};
+                      .owner = context.authorizer.ResolvePrincipal(owner)};
   if (InsertSchema(context, schema)) return;
   if (statement.if_not_exists == 0)
     throw Error(sql_state::kDuplicateSchema, R"(schema "{}" already exists)", schema.name);

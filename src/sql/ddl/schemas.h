@@ -15,8 +15,6 @@ Schema LockExistingSchema(ExecutionContext& context, std::string_view name, engi
 // Returns false if the name is taken. Throws 42939 for a reserved one.
 bool InsertSchema(ExecutionContext& context, const Schema& schema);
 void StoreSchema(ExecutionContext& context, const Schema& schema);
-// The schema is locked exclusively, and empty.
-void EraseSchema(ExecutionContext& context, std::string_view name);
 
 struct SchemaContents {
   std::vector<std::string> tables;
@@ -24,5 +22,9 @@ struct SchemaContents {
   std::vector<std::string> types;
 };
 SchemaContents ListSchemaContents(ExecutionContext& context, std::string_view name);
+// The schema is locked exclusively. Calls `remove_contents` until it is empty, because an object can get another name
+// during a wait for its lock.
+void EraseSchema(ExecutionContext& context, std::string_view name,
+                 absl::FunctionRef<void(const SchemaContents&)> remove_contents);
 
 }  // namespace hexad::sql

@@ -84,13 +84,17 @@ void ApplyOptions(const SequenceOptions& options, std::optional<TypeId> type, Se
   Require(sequence.cache_size > 0, "CACHE ({}) must be greater than zero", sequence.cache_size);
 }
 
-// Gives the sequence a new counter. The old one stays as it is, for a rollback.
-void ReplaceCounter(ExecutionContext& context, Sequence& sequence, engine::CounterState state) {
+void CheckBounds(const Sequence& sequence, engine::CounterState state) {
   for (const auto& [name, value] : {std::pair("START", sequence.start), std::pair("RESTART", state.value)}) {
     Require(value >= sequence.min_value && value <= sequence.max_value,
             "{} value ({}) must be between MINVALUE ({}) and MAXVALUE ({})", name, value, sequence.min_value,
             sequence.max_value);
   }
+}
+
+// Gives the sequence a new counter. The old one stays as it is, for a rollback.
+void ReplaceCounter(ExecutionContext& context, Sequence& sequence, engine::CounterState state) {
+  CheckBounds(sequence, state);
   if (sequence.tree != 0) context.transaction.DropTree(sequence.tree);
   sequence.tree = context.transaction.CreateTree();
   context.transaction.SetCounter(sequence.tree, state);
@@ -102,11 +106,15 @@ void DefineSequence(Binder& binder, const SequenceOptions& options, std::optiona
     if (type) throw Error(sql_state::kSyntaxError, "conflicting or redundant options");
     type = binder.BindType(*type_name->type_name).id;
   }
+  const bool was_ascending = sequence.increment > 0;
   ApplyOptions(options, type, sequence);
-  const bool restarts = sequence.tree == 0 || options.HasOption("restart");
-  ReplaceCounter(context, sequence,
-                 restarts ? engine::CounterState{options.FindNumber("restart").value_or(sequence.start)}
-                          : context.transaction.ReadCounter(sequence.tree));
+  if (sequence.tree == 0 || options.HasOption("restart"))
+    return ReplaceCounter(context, sequence, {options.FindNumber("restart").value_or(sequence.start)});
+  const engine::CounterState state = context.transaction.ReadCounter(sequence.tree);
+  if (was_ascending != (sequence.increment > 0)) return ReplaceCounter(context, sequence, state);
+  // The counter stays, so that a rollback repeats no value. This releases its block, which may exceed the new bounds.
+  CheckBounds(sequence, state);
+  context.transaction.SetCounter(sequence.tree, state);
 }
 
 // Removes the sequence from the column that owns it, if any. For an identity column's, throws `sql_state`.
@@ -134,6 +142,9 @@ void SetOwningColumn(ExecutionContext& context, const Sequence& sequence, const 
       LockExistingTable(context, GetQualifiedName(std::span(names).first(names.size() - 1)), TreeLockMode::kShared);
   if (table.schema != sequence.schema) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to");
+  }
+  if (table.owner != sequence.owner && !table.owner.empty() && context.authorizer.IsRestricted()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "sequence must have same owner as table it is linked to");
   }
   table.columns[table.GetColumnIndex(names.back())].owned_sequences.push_back(sequence.oid);
   context.catalog.StoreTable(table);
@@ -196,7 +207,7 @@ void CreateColumnSequence(Binder& binder, const Table& table, Column& column, as
     ReserveRelationName(context, {table.schema, sequence.name}, /*if_not_exists=*/false, sequence.oid);
   } else {
     sequence.name = GenerateName(context, table.name, column.name, "seq", [&](std::string_view name) {
-      return context.catalog.InsertEntry(MakeRelationKey({table.schema, name}), EncodeNameEntry(sequence.oid));
+      return TryReserveRelationName(context, {table.schema, name}, sequence.oid);
     });
   }
   DefineSequence(binder, options, column.type.id, sequence);
@@ -230,7 +241,7 @@ void ExecuteCreateSequence(Binder& binder, const PgQuery__CreateSeqStmt& stateme
   ExecutionContext& context = binder.GetContext();
   Sequence sequence{.schema = LockCreationSchema(context, GetQualifiedName(*statement.sequence).schema),
                     .name = statement.sequence->relname,
-                    .owner = context.authorizer.GetCurrentRole()};
+                    .owner = context.authorizer.GetCurrentPrincipal()};
   const QualifiedName name{sequence.schema, sequence.name};
   if (statement.if_not_exists != 0 && !ReserveRelationName(context, name, /*if_not_exists=*/true)) return;
   const SequenceOptions options(HEXAD_AST_LIST(statement, options));

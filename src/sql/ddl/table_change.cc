@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/constraints.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequences.h"
@@ -32,6 +33,15 @@ bool ComputesWithColumn(const Index& index, size_t position) {
 bool UsesColumn(const Index& index, size_t position) {
   return std::ranges::count(index.columns, position) > 0 || std::ranges::count(index.included_columns, position) > 0 ||
          ComputesWithColumn(index, position);
+}
+
+// A function such as to_hex or a shift can. Arithmetic cannot, since it fails instead of wrapping.
+bool MayDependOnIntegerWidth(const Expression& expression, size_t position) {
+  return std::ranges::any_of(expression.operands, [&](const Expression& operand) {
+    return (expression.kind == kFunction && IsInteger(GetScalarType(operand.type.id)) &&
+            UsesColumn(operand, position)) ||
+           MayDependOnIntegerWidth(operand, position);
+  });
 }
 
 // These two close the gap that the column at `position` leaves.
@@ -164,14 +174,26 @@ void TableChange::ConvertColumn(size_t position, Type type, Expression conversio
   column.type = type;
   conversions_.emplace(column.id, std::move(conversion));
   RebindExpressions(previous_table, position);
+  for (Index& index : table_.indexes) {
+    for (size_t key = 0; key < index.options.size(); ++key) {
+      // As in PostgreSQL, a key with its type's default operator class gets that of its new type.
+      if (IsDefaultOperatorClass(index.options[key].operator_class) &&
+          UsesColumn(table_.MakeKeyExpression(index, key), position))
+        index.options[key].operator_class.clear();
+    }
+  }
   for (const Index* index : table_.ListIndexes()) CheckKeyTypes(table_, *index);
+  const bool is_wider_integer =
+      IsInteger(GetScalarType(type.id)) && type.id != previous_table.columns[position].type.id;
+  for (const Check& check : table_.checks) {
+    const bool may_change = is_in_place ? is_wider_integer && MayDependOnIntegerWidth(check.condition, position)
+                                        : UsesColumn(check.condition, position);
+    if (check.is_validated && may_change) RequireValidation(check);
+  }
   if (is_in_place) return;
   CheckColumnHasNoForeignKey(position);
   needs_rewrite_ = true;
   if (column.is_not_null) unvalidated_columns_.insert(column.id);
-  for (const Check& check : table_.checks) {
-    if (check.is_validated && UsesColumn(check.condition, position)) RequireValidation(check);
-  }
 }
 
 void TableChange::CheckColumnHasNoForeignKey(size_t position) const {

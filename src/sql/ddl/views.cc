@@ -103,7 +103,7 @@ void ExecuteCreateView(Binder& binder, const PgQuery__ViewStmt& statement) {
   context.catalog.InsertEntry(kViewMarkerKey, EncodeNameEntry(0));
   view.key = MakeRelationKey(name);
   view.oid = GenerateOid(context);
-  view.owner = context.authorizer.GetCurrentRole();
+  view.owner = context.authorizer.GetCurrentPrincipal();
   CreateTrees(context.transaction, view);
   StoreTable(context, view);
 }

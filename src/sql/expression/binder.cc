@@ -222,7 +222,7 @@ std::vector<Assignment> Binder::BindAssignments(ast::List targets, const Table& 
 }
 
 Type Binder::BindType(const ast::TypeName& name) {
-  const Type type = ResolveType(*statement_, name, context_.catalog);
+  const Type type = ResolveType(*statement_, name, context_);
   if (view_analysis_ != nullptr && IsUserType(type.id)) {
     view_analysis_->user_types[name.location] = {2 * name.n_names - 1,
                                                  name.n_array_bounds > 0 ? GetScalarType(type.id) : type.id};
@@ -255,8 +255,11 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
     } else if (!IsNull(expression.value)) {
       const std::string text = std::get<std::string>(std::move(expression.value));
       if (type.id == TypeId::kInterval) {
-        // The modifier gives the unit of a bare number.
-        expression.value = EncodeInterval(ParseInterval(text, type.modifier));
+        // As in PostgreSQL, the modifier gives the unit of a bare number, and truncates the literal itself.
+        const Interval interval = ParseInterval(text, type.modifier);
+        if (type.modifier >= 0)
+          return {.type = type, .value = EncodeInterval(ApplyIntervalModifier(interval, type.modifier))};
+        expression.value = EncodeInterval(interval);
       } else {
         DecodeValue(type.id, Format::kText, text, context_.GetValueContext(), expression.value);
       }

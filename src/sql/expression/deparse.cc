@@ -94,6 +94,9 @@ class Deparser {
   std::string FormatWithoutImplicitCast(const Expression& outer_expression) {
     const Expression& expression = SkipImplicitCasts(outer_expression);
     if (expression.kind == kColumn) return QuoteIdentifier(table_.columns[expression.detail].name);
+    if (expression.kind == kConstant && expression.type.id == TypeId::kInterval && !IsNull(expression.value))
+      return FormatConstant(TypeId::kInterval, expression.value, /*has_label=*/false) +
+             "::" + FormatType(expression.type);
     if (expression.kind == kConstant) return FormatConstant(GetSourceType(expression), expression.value);
     std::string text = FormatOperator(expression);
     return is_pretty_ || GetSyntax(expression) == Syntax::kPrimary ? text : "(" + text + ")";

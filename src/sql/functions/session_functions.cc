@@ -64,7 +64,13 @@ template <SessionRegistry::Signal SignalKind>
 Value SignalSession(const Arguments& arguments) {
   ExecutionContext& context = arguments.context;
   const int64_t session_id = arguments.GetInteger(0);
-  const bool exists = context.sessions.SendSignal(context.session_options, session_id, SignalKind);
+  const SessionRegistry::SignalResult result = context.sessions.SendSignal(
+      context.session_options, context.authorizer.FindSessionRestriction(), session_id, SignalKind);
+  if (result == SessionRegistry::SignalResult::kRefused) {
+    context.authorizer.Refuse(
+        fmt::format("a read-only or restricted user cannot signal another user's session {}", session_id));
+  }
+  const bool exists = result == SessionRegistry::SignalResult::kSent;
   if (!exists) context.SendWarning(sql_state::kWarning, fmt::format("no session has process id {}", session_id));
   return ConvertBoolean(exists);
 }

@@ -59,6 +59,14 @@ void AccessList::ChangePrivileges(std::string_view owner, std::string_view grant
   if (grant->privileges == 0) grants.erase(grant);
 }
 
+void AccessList::ChangeOwner(std::string_view old_owner, std::string_view new_owner) {
+  std::erase_if(grants, [&](const Grant& grant) {
+    if (grant.grantee == kPublicRole || (grant.grantee != old_owner && grant.grantee != new_owner)) return false;
+    revoked_from_owner &= ~grant.privileges;
+    return true;
+  });
+}
+
 std::vector<std::string> AccessList::FormatItems(std::string_view owner, Privileges all_privileges) const {
   std::vector<std::string> items;
   const auto add_item = [&](std::string_view grantee, Privileges privileges) {

@@ -41,6 +41,7 @@ Privileges FindPrivilege(std::string_view name);
 
 struct AccessList {
   struct Grant {
+    // A principal.
     std::string grantee;
     Privileges privileges = 0;
   };
@@ -54,6 +55,8 @@ struct AccessList {
   [[nodiscard]] bool HasGrantee(std::string_view role) const;
   // Grants or revokes `privileges`.
   void ChangePrivileges(std::string_view owner, std::string_view grantee, Privileges privileges, bool is_granted);
+  // As in PostgreSQL, a grant to either owner merges with the owner's own privileges, and so ends with the ownership.
+  void ChangeOwner(std::string_view old_owner, std::string_view new_owner);
   // As PostgreSQL's aclitem values, such as "teller=ar/hexad".
   [[nodiscard]] std::vector<std::string> FormatItems(std::string_view owner, Privileges all_privileges) const;
 };

@@ -42,7 +42,10 @@ std::set<std::string, std::less<>> ListInheritedRoles(const RoleMembers& roles, 
 void Authorizer::UpdateRoles() {
   const uint64_t generation = context_.catalog.GetGeneration();
   if (generation == catalog_generation_ && current_role_ == GetCurrentRole()) return;
-  inherited_roles_ = ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, GetCurrentRole());
+  // After SET ROLE the membership may have been revoked, or the name given to another role.
+  const std::string& role = context_.settings.GetValues().role;
+  const std::string principal = role.empty() || MaySetRole(role) ? GetCurrentPrincipal() : std::string(kPublicRole);
+  inherited_roles_ = ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, principal);
   catalog_generation_ = generation;
   current_role_ = GetCurrentRole();
   ++version_;
@@ -100,6 +103,10 @@ void Authorizer::CheckSchemaPrivilege(std::string_view schema_name, Privileges p
     Refuse(FormatRefusal("schema", schema_name, privileges));
 }
 
+void Authorizer::CheckNameLookup(const std::string& schema_name) {
+  if (!is_binding_view_) CheckSchemaPrivilege(schema_name, privilege::kUsage);
+}
+
 void Authorizer::CheckRequirements(std::span<const PrivilegeRequirement> requirements) {
   for (const auto& [table_key, privileges, view_owner] : requirements) {
     const std::shared_ptr<const Catalog> part = context_.catalog.GetPart(table_key);
@@ -121,34 +128,58 @@ void Authorizer::CheckViewOwnerMayRead(const std::string& view_owner, const Tabl
   if ((GetPrivileges(ListInheritedRoles(part->roles, view_owner), table.owner, table.access) & privilege::kSelect) != 0)
     return;
   // A member of a role can give it a view, so the role gains nothing from an unrestricted user of the same name.
-  const auto& is_unrestricted_user = context_.session_options.is_unrestricted_user;
-  if (!part->roles.contains(view_owner) && is_unrestricted_user != nullptr && is_unrestricted_user(view_owner)) return;
+  const std::string name(GetPrincipalName(view_owner));
+  const std::optional<UserIdentity> user = part->roles.contains(view_owner) ? std::nullopt : FindUser(name);
+  if (user && !user->is_restricted && MakePrincipal(name, user->principal_id) == view_owner) return;
   Refuse(FormatRefusal(table.GetKindName(), table.name, privilege::kSelect));
 }
 
-void Authorizer::CheckMembership(std::string_view role) {
+void Authorizer::CheckNewOwner(std::string_view owner, std::string_view schema_name) {
   if (!IsRestricted()) return;
   UpdateRoles();
-  if (!inherited_roles_.contains(role)) Refuse(fmt::format(R"(must be member of role "{}")", role));
+  if (!inherited_roles_.contains(owner)) Refuse(fmt::format(R"(must be member of role "{}")", GetPrincipalName(owner)));
+  const auto roles = ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, owner);
+  const Schema* const schema = context_.catalog.FindSchema(schema_name);
+  if (schema == nullptr || (GetPrivileges(roles, schema->owner, schema->access) & privilege::kCreate) == 0)
+    Refuse(FormatRefusal("schema", schema_name, privilege::kCreate));
 }
 
 void Authorizer::CheckUnrestricted(std::string_view action) const {
   if (IsRestricted()) Refuse(fmt::format("permission denied to {}: that needs an unrestricted user", action));
 }
 
-bool Authorizer::IsKnownRole(const std::string& name) {
+std::optional<std::string> Authorizer::FindSessionRestriction() const {
+  return IsRestricted() || context_.session_options.is_read_only_user ? std::optional(GetCurrentRole()) : std::nullopt;
+}
+
+std::optional<UserIdentity> Authorizer::FindUser(const std::string& name) const {
   const SessionOptions& options = context_.session_options;
-  return name == options.user || context_.catalog.GetPart(kRolesKey)->roles.contains(name) ||
-         (options.has_user != nullptr && options.has_user(name));
+  if (name == options.user) return UserIdentity{options.principal_id, options.is_restricted_user};
+  return options.find_user == nullptr ? std::nullopt : options.find_user(name);
+}
+
+std::optional<std::string> Authorizer::FindPrincipal(const std::string& name) {
+  if (context_.catalog.GetPart(kRolesKey)->roles.contains(name)) return name;
+  const std::optional<UserIdentity> user = FindUser(name);
+  return user ? std::optional(MakePrincipal(name, user->principal_id)) : std::nullopt;
+}
+
+bool Authorizer::IsSuperseded(std::string_view principal) {
+  const std::optional<std::string> current = FindPrincipal(std::string(GetPrincipalName(principal)));
+  return current && *current != principal;
+}
+
+bool Authorizer::MaySetRole(const std::string& role) {
+  const SessionOptions& options = context_.session_options;
+  if (!options.is_restricted_user) return true;
+  const std::string user = ResolvePrincipal(options.user);
+  const RoleMembers& roles = context_.catalog.GetPart(kRolesKey)->roles;
+  return roles.contains(role) && ListInheritedRoles(roles, user).contains(role);
 }
 
 void Authorizer::CheckRoleChange(const std::string& role) {
   if (!IsKnownRole(role)) throw Error(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
-  const SessionOptions& options = context_.session_options;
-  if (options.is_restricted_user &&
-      !ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, options.user).contains(role)) {
-    Refuse(fmt::format(R"(permission denied to set role "{}")", role));
-  }
+  if (!MaySetRole(role)) Refuse(fmt::format(R"(permission denied to set role "{}")", role));
 }
 
 void Authorizer::Refuse(std::string_view message) const {

@@ -1,16 +1,19 @@
 // Decides what a session's current role may do. See journal/decisions/privileges.md.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "sql/catalog/catalog.h"
+#include "sql/privileges/principal.h"
 
 namespace hexad::sql {
 
-// `role`, kPublicRole, and every role that has been granted to it, also indirectly.
+// The principal `role`, kPublicRole, and every role that has been granted to it, also indirectly.
 std::set<std::string, std::less<>> ListInheritedRoles(const RoleMembers& roles, std::string_view role);
 
 // The checks throw 42501, and log the refusal. All but those of an unrestricted session may read the catalog, which
@@ -28,6 +31,8 @@ class Authorizer {
     const std::string& role = context_.settings.GetValues().role;
     return role.empty() ? context_.session_options.user : role;
   }
+  // The owner of a new object.
+  std::string GetCurrentPrincipal() { return ResolvePrincipal(GetCurrentRole()); }
   // Changes whenever the result of a check may. Never 0.
   uint64_t GetVersion();
 
@@ -42,26 +47,41 @@ class Authorizer {
   void CheckPrivilege(const Sequence& sequence, Privileges privileges);
   void CheckOwnership(const EnumType& type);
   void CheckSchemaPrivilege(std::string_view schema_name, Privileges privileges);
+  // For the name of a type, or a regclass value, in `schema_name`. Needs USAGE, except in the query of a view.
+  void CheckNameLookup(const std::string& schema_name);
+  // Returns the previous value.
+  bool SetIsBindingView(bool is_binding_view) { return std::exchange(is_binding_view_, is_binding_view); }
   // The statement has locked its tables.
   void CheckRequirements(std::span<const PrivilegeRequirement> requirements);
-  // For giving an object to `role`.
-  void CheckMembership(std::string_view role);
+  // For giving an object of `schema_name` to the principal `owner`.
+  void CheckNewOwner(std::string_view owner, std::string_view schema_name);
   // `action` completes "permission denied to".
   void CheckUnrestricted(std::string_view action) const;
 
+  // The only user whose sessions this one may read and signal, or std::nullopt if it may all.
+  [[nodiscard]] std::optional<std::string> FindSessionRestriction() const;
+
   // Whether CREATE ROLE or `hexad user create` has made `name`.
-  bool IsKnownRole(const std::string& name);
+  bool IsKnownRole(const std::string& name) { return FindPrincipal(name).has_value(); }
+  // The principal that `name` means now. For an unknown name, one that no later user has.
+  std::string ResolvePrincipal(const std::string& name) { return FindPrincipal(name).value_or(name); }
+  // Whether the name of `principal` now means another principal.
+  bool IsSuperseded(std::string_view principal);
   // Throws 22023 or 42501 unless the session's user may SET ROLE to `role`.
   void CheckRoleChange(const std::string& role);
+  // The only source of 42501.
+  [[noreturn]] void Refuse(std::string_view message) const;
 
  private:
+  std::optional<std::string> FindPrincipal(const std::string& name);
+  [[nodiscard]] std::optional<UserIdentity> FindUser(const std::string& name) const;
+  bool MaySetRole(const std::string& role);
   void UpdateRoles();
   void CheckViewOwnerMayRead(const std::string& view_owner, const Table& table);
   // The arguments are copies, since they may come from the catalog.
   bool HasAnyPrivilege(std::string owner, AccessList access, Privileges privileges);
   template <typename Object>
   void CheckObject(std::string_view kind, const Object& object, const AccessList& access, Privileges privileges);
-  [[noreturn]] void Refuse(std::string_view message) const;
 
   ExecutionContext& context_;
   // `inherited_roles_` was derived from these two.
@@ -69,6 +89,7 @@ class Authorizer {
   std::string current_role_;
   std::set<std::string, std::less<>> inherited_roles_;
   uint64_t version_ = 0;
+  bool is_binding_view_ = false;
 };
 
 }  // namespace hexad::sql

@@ -434,7 +434,7 @@ class SqlSession final : public Session {
   const std::unique_ptr<engine::Transaction> transaction_;
   Settings settings_;
   SessionCatalog catalog_;
-  CatalogObjectResolver object_resolver_{catalog_};
+  CatalogObjectResolver object_resolver_{catalog_, context_};
   CachedObjectResolver cached_object_resolver_{catalog_};
   PortalSet portals_;
   ExecutionContext context_;

@@ -2,13 +2,11 @@
 
 #include <limits>
 
-#include "sql/parser/syntax.h"
-
 namespace hexad::sql {
 namespace {
 
-bool HasAccess(const SessionOptions& actor, const SessionOptions& target) {
-  return !(actor.is_read_only_user || actor.is_restricted_user) || actor.user == target.user;
+bool HasAccess(const std::optional<std::string>& restriction, const SessionOptions& target) {
+  return !restriction || *restriction == target.user;
 }
 
 }  // namespace
@@ -40,34 +38,33 @@ engine::SessionId SessionRegistry::AllocateId() {
   return last_id_;
 }
 
-std::vector<SessionActivity> SessionRegistry::ListSessions(const SessionOptions& viewer) {
+std::vector<SessionActivity> SessionRegistry::ListSessions(const std::optional<std::string>& restriction) {
   std::vector<SessionActivity> sessions;
   const std::scoped_lock lock(mutex_);
   for (const auto& [id, entry] : entries_) {
     const std::scoped_lock entry_lock(entry->mutex_);
     sessions.push_back(entry->activity_);
-    if (!HasAccess(viewer, entry->options_)) sessions.back().query = "<insufficient privilege>";
+    if (!HasAccess(restriction, entry->options_)) sessions.back().query = "<insufficient privilege>";
   }
   return sessions;
 }
 
-bool SessionRegistry::SendSignal(const SessionOptions& sender, int64_t target_id, Signal signal) {
+SessionRegistry::SignalResult SessionRegistry::SendSignal(const SessionOptions& sender,
+                                                          const std::optional<std::string>& restriction,
+                                                          int64_t target_id, Signal signal) {
   std::unique_lock lock(mutex_);
   const auto found = entries_.find(target_id);
-  if (found == entries_.end()) return false;
+  if (found == entries_.end()) return SignalResult::kNoSession;
   Entry& target = *found->second;
-  if (!HasAccess(sender, target.options_)) {
-    throw Error(sql_state::kInsufficientPrivilege,
-                "a read-only or restricted user cannot signal another user's session {}", target_id);
-  }
+  if (!HasAccess(restriction, target.options_)) return SignalResult::kRefused;
   if (signal == Signal::kCancel && sender.cancel_session) {
     lock.unlock();
     sender.cancel_session(static_cast<engine::SessionId>(target_id));
-    return true;
+    return SignalResult::kSent;
   }
   if (signal == Signal::kTerminate && target.options_.terminate) target.options_.terminate();
   target.transaction_.Interrupt();
-  return true;
+  return SignalResult::kSent;
 }
 
 }  // namespace hexad::sql

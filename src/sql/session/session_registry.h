@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,7 @@ struct SessionActivity {
 class SessionRegistry {
  public:
   enum class Signal { kCancel, kTerminate };
+  enum class SignalResult { kSent, kNoSession, kRefused };
 
   // Lists a session for as long as it exists.
   class Entry {
@@ -67,11 +69,12 @@ class SessionRegistry {
 
   // Returns a positive 32-bit integer that no listed session has.
   engine::SessionId AllocateId();
-  // In order of id. Hides other users' queries from a read-only user.
-  std::vector<SessionActivity> ListSessions(const SessionOptions& viewer);
-  // Returns false if there is no such session. Throws 42501 if a read-only or restricted user signals another. May
-  // suspend.
-  bool SendSignal(const SessionOptions& sender, int64_t target_id, Signal signal);
+  // For these two, `restriction` is a result of Authorizer::FindSessionRestriction.
+  // In order of id. Hides the queries of the users that `restriction` excludes.
+  std::vector<SessionActivity> ListSessions(const std::optional<std::string>& restriction);
+  // May suspend.
+  SignalResult SendSignal(const SessionOptions& sender, const std::optional<std::string>& restriction,
+                          int64_t target_id, Signal signal);
 
  private:
   std::mutex mutex_;

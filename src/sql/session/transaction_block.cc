@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/cleanup/cleanup.h"
+#include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
@@ -229,7 +230,7 @@ void TransactionBlock::SetReadOnly(bool is_read_only) {
   TransactionModes& modes = context_.settings.GetTransactionModes();
   if (modes.is_read_only && !is_read_only) {
     if (context_.session_options.is_read_only_user) {
-      throw Error(sql_state::kInsufficientPrivilege, R"(user "{}" is read-only)", context_.session_options.user);
+      context_.authorizer.Refuse(fmt::format(R"(user "{}" is read-only)", context_.session_options.user));
     }
     RejectFeatureIf(context_.settings.IsWritingForbidden(), "transaction mode READ WRITE on a replica");
     if (has_engine_transaction_ || !savepoints_.empty()) {

@@ -1,6 +1,7 @@
 #include "sql/access/table_writer.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/ddl/bulk_copy.h"
+#include "sql/expression/coercion.h"
 #include "sql/statements/copy_options.h"
 #include "sql/statements/write_plan.h"
 
@@ -81,7 +82,7 @@ class CopyFromPlan final : public WritePlan {
 
   // An empty line has one empty field, or none if the table has no columns.
   std::optional<std::span<const CopyField>> ReadFields(CopyReader& reader, bool is_header) const {
-    const auto fields = reader.ReadRow(is_header);
+    const auto fields = reader.ReadRow(is_header, !is_header && reader.GetLineNumber() == 0 && KeepsByteOrderMark());
     return fields && columns_.empty() && reader.IsLineEmpty() ? fields->first(0) : fields;
   }
 
@@ -103,6 +104,9 @@ class CopyFromPlan final : public WritePlan {
     try {
       const auto fields = ReadFields(reader, /*is_header=*/false);
       if (!fields) return false;
+      if (reader.StartsWithByteOrderMark()) [[unlikely]] {
+        ReportByteOrderMark();
+      }
       DecodeFields(*fields, row);
       writer_.ValidateRow(row);
       if (announces_row) writer_.AnnounceRow(row);
@@ -110,6 +114,29 @@ class CopyFromPlan final : public WritePlan {
     } catch (Error& error) {
       AppendLineNumber(error, reader.GetLineNumber());
       throw;
+    }
+  }
+
+  [[nodiscard]] bool HasLeadingStringColumn() const {
+    return !columns_.empty() && GetCategory(table->columns[columns_[0]].type.id) == TypeCategory::kString;
+  }
+
+  // U+FEFF at the start of the first row is an editor's byte order mark, or part of a string. A dump has the text
+  // format.
+  [[nodiscard]] bool KeepsByteOrderMark() const { return !options_.format.is_csv && HasLeadingStringColumn(); }
+
+  void ReportByteOrderMark() const {
+    if (!HasLeadingStringColumn()) return;
+    const std::string& name = table->columns[columns_[0]].name;
+    if (KeepsByteOrderMark()) {
+      GetContext().SendWarning(
+          sql_state::kWarning,
+          fmt::format(
+              R"(the input starts with U+FEFF, which is stored in column "{}" of the first row; if it is a byte order mark, save the file without one)",
+              name));
+    } else {
+      GetContext().SendNotice(sql_state::kSuccessfulCompletion,
+                              fmt::format(R"(skipped a byte order mark before column "{}" of the first row)", name));
     }
   }
 
@@ -157,8 +184,10 @@ class CopyFromPlan final : public WritePlan {
       return;
     }
     const auto& type = table->columns[column_index].type;
-    DecodeValue(type.id, Format::kText, *field, GetContext().GetValueContext(), value);
-    if (type.modifier >= 0) CastValue(type.id, type, CastContext::kAssignment, GetContext().GetValueContext(), value);
+    ValueContext value_context = GetContext().GetValueContext();
+    value_context.type_modifier = type.modifier;
+    DecodeValue(type.id, Format::kText, *field, value_context, value);
+    if (type.modifier >= 0) CastValue(type.id, type, CastContext::kAssignment, value_context, value);
   }
 
   // As in PostgreSQL, a line with too few fields may fail on a value, although its delimiter is the real cause.

@@ -20,7 +20,7 @@ void AddRelation(RowList& rows, Oid oid, std::string_view schema, std::string_vi
   rows.AddRow({{"oid", oid},
                {"relname", name},
                {"relnamespace", GetSchemaOid(*rows.catalog, schema)},
-               {"relowner", GetRoleOid(owner)},
+               {"relowner", GetRoleOid(rows.context, owner)},
                {"relfilenode", oid},
                {"relkind", kind},
                {"relnatts", column_count}});
@@ -33,7 +33,7 @@ void ListClasses(RowList& rows) {
   for (const auto& [key, table] : rows.catalog->tables) {
     AddRelation(rows, table.oid, table.schema, table.name, table.owner, table.IsView() ? "v" : "r",
                 table.columns.size());
-    rows.SetFields({{"relacl", FormatAccessList(table.access, table.owner, privilege::kAllOfTable)}});
+    rows.SetFields({{"relacl", FormatAccessList(rows.context, table.access, table.owner, privilege::kAllOfTable)}});
     if (table.IsView()) {
       rows.SetFields({{"relfilenode", 0}, {"relhasrules", true}});
       continue;
@@ -54,7 +54,8 @@ void ListClasses(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
     AddRelation(rows, oid, sequence.schema, sequence.name, sequence.owner, "S",
                 MakeSequenceView("", oid).columns.size());
-    rows.SetFields({{"relacl", FormatAccessList(sequence.access, sequence.owner, privilege::kAllOfSequence)}});
+    rows.SetFields(
+        {{"relacl", FormatAccessList(rows.context, sequence.access, sequence.owner, privilege::kAllOfSequence)}});
   }
 }
 
@@ -329,7 +330,7 @@ void ListSequences(RowList& rows) {
     const engine::CounterState state = ReadSequenceState(rows.context, oid);
     rows.AddRow({{"schemaname", sequence.schema},
                  {"sequencename", sequence.name},
-                 {"sequenceowner", GetOwnerName(sequence.owner)},
+                 {"sequenceowner", GetRoleName(rows.context, sequence.owner)},
                  {"data_type", sequence.type},
                  {"start_value", sequence.start},
                  {"min_value", sequence.min_value},
@@ -346,7 +347,7 @@ void ListTables(RowList& rows) {
     if (table.IsView()) continue;
     rows.AddRow({{"schemaname", table.schema},
                  {"tablename", table.name},
-                 {"tableowner", GetOwnerName(table.owner)},
+                 {"tableowner", GetRoleName(rows.context, table.owner)},
                  {"hasindexes", !table.ListIndexes().empty()}});
   }
 }
@@ -356,7 +357,7 @@ void ListViews(RowList& rows) {
     if (!table.IsView()) continue;
     rows.AddRow({{"schemaname", table.schema},
                  {"viewname", table.name},
-                 {"viewowner", GetOwnerName(table.owner)},
+                 {"viewowner", GetRoleName(rows.context, table.owner)},
                  {"definition", FormatViewDefinition(*rows.catalog, table, rows.context.GetValueContext())}});
   }
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "sql/privileges/authorizer.h"
 #include "sql/session/session_registry.h"
 #include "sql/system_catalog/system_table.h"
 #include "sql/types/array.h"
@@ -21,8 +22,9 @@ void ListSchemas(RowList& rows) {
   for (const auto& [name, schema] : rows.catalog->schemas) {
     rows.AddRow({{"oid", schema.oid},
                  {"nspname", name},
-                 {"nspowner", GetRoleOid(schema.owner.empty() ? kDatabaseOwnerRole : schema.owner)}});
-    rows.SetFields({{"nspacl", FormatAccessList(schema.access, schema.owner.empty() ? kDatabaseOwnerRole : schema.owner,
+                 {"nspowner", GetRoleOid(rows.context, schema.owner.empty() ? kDatabaseOwnerRole : schema.owner)}});
+    rows.SetFields({{"nspacl", FormatAccessList(rows.context, schema.access,
+                                                schema.owner.empty() ? kDatabaseOwnerRole : schema.owner,
                                                 privilege::kAllOfSchema)}});
   }
 }
@@ -40,7 +42,7 @@ bool CanLogIn(const Catalog& catalog, std::string_view role) {
 void ListRoleMembers(RowList& rows) {
   for (const auto& [role, members] : rows.catalog->roles) {
     for (const std::string& member : members)
-      rows.AddRow({{"roleid", GetRoleOid(role)}, {"member", GetRoleOid(member)}});
+      rows.AddRow({{"roleid", GetRoleOid(role)}, {"member", GetRoleOid(rows.context, member)}});
   }
 }
 
@@ -81,7 +83,7 @@ void ListSessions(RowList& rows) {
   ExecutionContext& context = rows.context;
   std::map<engine::SessionId, int64_t> blockers;
   for (const engine::LockWait& wait : context.engine.ListLockWaits()) blockers.emplace(wait.waiter, wait.holder);
-  for (const SessionActivity& session : context.sessions.ListSessions(context.session_options)) {
+  for (const SessionActivity& session : context.sessions.ListSessions(context.authorizer.FindSessionRestriction())) {
     const bool is_in_transaction = session.is_active || session.status != TransactionStatus::kIdle;
     rows.AddRow(
         {{"datname", session.database},
@@ -138,24 +140,28 @@ Oid GetSchemaOid(const Catalog& catalog, std::string_view schema) {
   return entry == catalog.schemas.end() ? 0 : entry->second.oid;
 }
 
-std::string_view GetOwnerName(std::string_view owner) { return owner.empty() ? kInitialUser : owner; }
+std::string GetRoleName(const ExecutionContext& context, std::string_view principal) {
+  if (principal.empty()) return std::string(kInitialUser);
+  return fmt::format("{}{}", context.authorizer.IsSuperseded(principal) ? "(removed) " : "",
+                     GetPrincipalName(principal));
+}
 
 // Users are not in the catalog, so the OID is derived from the name.
-Oid GetRoleOid(std::string_view owner) {
-  if (GetOwnerName(owner) == kInitialUser) return kInitialUserOid;
-  if (owner == kDatabaseOwnerRole) return kDatabaseOwnerRoleOid;
+Oid GetRoleOid(std::string_view name) {
+  if (name.empty() || name == kInitialUser) return kInitialUserOid;
+  if (name == kDatabaseOwnerRole) return kDatabaseOwnerRoleOid;
   boost::crc_32_type hash;
-  hash.process_bytes(owner.data(), owner.size());
+  hash.process_bytes(name.data(), name.size());
   return kFirstUserOid + hash.checksum() % (INT32_MAX - kFirstUserOid);
 }
 
 std::vector<std::string> ListRoleNames(const Catalog& catalog, const ExecutionContext& context) {
-  std::set<std::string_view> names = {kInitialUser, kDatabaseOwnerRole, context.session_options.user};
-  const auto add_roles = [&names](const auto& objects) {
+  std::set<std::string_view> principals = {kDatabaseOwnerRole};
+  const auto add_roles = [&principals](const auto& objects) {
     for (const auto& [key, object] : objects) {
-      names.insert(GetOwnerName(object.owner));
+      principals.insert(object.owner);
       if constexpr (requires { object.access; }) {
-        for (const AccessList::Grant& grant : object.access.grants) names.insert(grant.grantee);
+        for (const AccessList::Grant& grant : object.access.grants) principals.insert(grant.grantee);
       }
     }
   };
@@ -164,16 +170,22 @@ std::vector<std::string> ListRoleNames(const Catalog& catalog, const ExecutionCo
   add_roles(catalog.enum_types);
   add_roles(catalog.schemas);
   for (const auto& [role, members] : catalog.roles) {
-    names.insert(role);
-    names.insert(members.begin(), members.end());
+    principals.insert(role);
+    principals.insert(members.begin(), members.end());
   }
-  names.erase(kPublicRole);
+  std::set<std::string> names = {std::string(kInitialUser), context.session_options.user};
+  for (const std::string_view principal : principals) names.insert(GetRoleName(context, principal));
   return {names.begin(), names.end()};
 }
 
-Value FormatAccessList(const AccessList& access, std::string_view owner, Privileges all_privileges) {
+Value FormatAccessList(const ExecutionContext& context, AccessList access, std::string_view owner,
+                       Privileges all_privileges) {
   if (!access.is_explicit) return {};
-  const std::vector<std::string> items = access.FormatItems(GetOwnerName(owner), all_privileges);
+  std::erase_if(access.grants, [&context](const AccessList::Grant& grant) {
+    return grant.grantee != kPublicRole && context.authorizer.IsSuperseded(grant.grantee);
+  });
+  for (AccessList::Grant& grant : access.grants) grant.grantee = std::string(GetPrincipalName(grant.grantee));
+  const std::vector<std::string> items = access.FormatItems(GetRoleName(context, owner), all_privileges);
   return EncodeArray(TypeId::kTextArray, std::vector<Value>(items.begin(), items.end()));
 }
 

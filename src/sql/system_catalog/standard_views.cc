@@ -26,7 +26,7 @@ void ListSchemas(RowList& rows) {
   const auto add_schema = [&rows](std::string_view name, std::string_view owner) {
     rows.AddRow({{"catalog_name", rows.context.session_options.database},
                  {"schema_name", name},
-                 {"schema_owner", GetOwnerName(owner)}});
+                 {"schema_owner", GetRoleName(rows.context, owner)}});
   };
   for (const char* name : {"pg_catalog", "information_schema"}) add_schema(name, "");
   for (const auto& [name, schema] : rows.catalog->schemas) add_schema(name, schema.owner);

@@ -105,12 +105,16 @@ Oid GetOperatorClassOid(TypeId type, std::string_view name);
 
 // In server_tables.cc.
 Oid GetSchemaOid(const Catalog& catalog, std::string_view schema);
-// An empty `owner` is the initial user.
-std::string_view GetOwnerName(std::string_view owner);
-Oid GetRoleOid(std::string_view owner);
+// An empty `principal` is the initial user. A removed user whose name is in use again gets a prefix.
+std::string GetRoleName(const ExecutionContext& context, std::string_view principal);
+Oid GetRoleOid(std::string_view name);
+inline Oid GetRoleOid(const ExecutionContext& context, std::string_view principal) {
+  return GetRoleOid(GetRoleName(context, principal));
+}
 // The roles and their members, the owners and grantees of objects, and the session's user.
 std::vector<std::string> ListRoleNames(const Catalog& catalog, const ExecutionContext& context);
-// A value for relacl or nspacl.
-Value FormatAccessList(const AccessList& access, std::string_view owner, Privileges all_privileges);
+// A value for relacl or nspacl. Omits the grants to a removed user whose name is in use again.
+Value FormatAccessList(const ExecutionContext& context, AccessList access, std::string_view owner,
+                       Privileges all_privileges);
 
 }  // namespace hexad::sql

@@ -87,7 +87,8 @@ void ListTypes(RowList& rows) {
                  {"typalign", "i"},
                  {"typstorage", "p"}});
   }
-  for (const auto& [oid, type] : rows.catalog->enum_types) AddTypeAndArray(rows, TypeId{oid}, GetRoleOid(type.owner));
+  for (const auto& [oid, type] : rows.catalog->enum_types)
+    AddTypeAndArray(rows, TypeId{oid}, GetRoleOid(rows.context, type.owner));
 }
 
 // A label has no stored OID, so those of one version of the catalog are numbered in order.

@@ -79,7 +79,8 @@ bool IsPlainText(TypeId type) { return type == TypeId::kText || type == TypeId::
   const bool is_text = format == Format::kText;
   if (IsArray(type)) return is_text ? ParseArray(type, bytes, context) : DecodeBinaryArray(type, bytes, context);
   if (IsObjectId(type)) return DecodeObjectId(type, format, bytes, context);
-  if (type == TypeId::kInterval) return EncodeInterval(is_text ? ParseInterval(bytes) : DecodeBinaryInterval(bytes));
+  if (type == TypeId::kInterval)
+    return EncodeInterval(is_text ? ParseInterval(bytes, context.type_modifier) : DecodeBinaryInterval(bytes));
   if (type == TypeId::kTime) return is_text ? ParseTimeOfDay(bytes) : DecodeBinaryTimeOfDay(bytes);
   if (type == TypeId::kInternalChar) return DecodeInternalChar(format, bytes);
   if (type == TypeId::kJsonb && !is_text && !ConsumeCharacter(bytes, kJsonbBinaryVersion)) {

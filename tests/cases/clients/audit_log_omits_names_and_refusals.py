@@ -3,7 +3,6 @@
 
 The control quotes the same identifiers plainly, and causes a refusal on a table.
 """
-# xfail: known issue
 import time
 
 from cases.clients import harness

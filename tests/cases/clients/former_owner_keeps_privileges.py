@@ -3,7 +3,6 @@
 
 PostgreSQL merges that grant into the owner's entry, which moves to the next owner. The control grants nothing.
 """
-# xfail: known issue
 import time
 
 from cases.clients import harness

@@ -4,7 +4,6 @@
 Each row of a table without a primary key uses one unique id, also if it is rolled back. The case uses ids until the
 next OID is that of `accounts`. The control uses 1,000,000 ids. It takes about 90 s.
 """
-# xfail: known issue
 from concurrent.futures import ThreadPoolExecutor
 
 from cases.clients import harness

@@ -3,7 +3,6 @@
 
 The control tries to take the name with CREATE TABLE instead of RENAME.
 """
-# xfail: known issue
 import time
 
 from cases.clients import harness

@@ -3,7 +3,6 @@
 
 Usage: type_change_keeps_operator_class.py BINARY [control]. The control's index names no operator class.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, run_case
 
 

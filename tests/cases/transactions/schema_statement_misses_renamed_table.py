@@ -3,7 +3,6 @@
 
 Usage: schema_statement_misses_renamed_table.py BINARY [control]. The control renames a column instead.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, encode_query, run_case, wait_until_blocked
 
 
