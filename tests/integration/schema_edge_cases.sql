@@ -296,3 +296,20 @@ CREATE TABLE mutual (id int PRIMARY KEY REFERENCES child INITIALLY DEFERRED)
 ALTER TABLE child ADD FOREIGN KEY (parent_id) REFERENCES mutual NOT VALID
 INSERT INTO mutual VALUES (1)
 DROP TABLE child, mutual
+CREATE TABLE terms (id int, grace interval day DEFAULT '1 day 12 hours', pause interval minute to second DEFAULT '1:30', exact interval(0) DEFAULT '1.6 s')
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'terms'::regclass ORDER BY adnum
+ALTER TABLE terms ALTER grace TYPE interval, ALTER pause TYPE interval, ALTER exact TYPE interval
+INSERT INTO terms (id) VALUES (1) RETURNING *
+CREATE TABLE widths (flags int CHECK (flags << 31 < 0), code smallint CHECK (code + 1 > 0), name text, tag char(3))
+INSERT INTO widths VALUES (1, 1, '1', '2')
+ALTER TABLE widths ALTER flags TYPE bigint
+ALTER TABLE widths ALTER code TYPE int
+CREATE INDEX widths_name ON widths (name text_ops, tag bpchar_pattern_ops)
+ALTER TABLE widths ALTER tag TYPE uuid USING NULL
+ALTER TABLE widths ALTER name TYPE int USING name::int
+SELECT pg_get_indexdef('widths_name'::regclass)
+CREATE TABLE U&"\0061udited" (U&"d!0061y" UESCAPE '!' int, u int)
+INSERT INTO audited VALUES (1, 2)
+CREATE VIEW last_token AS SELECT 1 AS one FROM audited WHERE 1 = U&"d\0061y"
+SELECT * FROM last_token
+DROP TABLE terms, widths, audited CASCADE

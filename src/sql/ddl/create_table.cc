@@ -94,6 +94,10 @@ void ExecuteCreateTable(Binder& binder, const ast::CreateTable& statement) {
 
   Declarations declarations;
   Table table = DescribeTable(binder, statement, schema, declarations);
+  // PostgreSQL creates these with further statements, which name the table.
+  if (!declarations.sequences.empty() || !table.ListIndexes().empty() ||
+      std::ranges::any_of(declarations.constraints, &DeclaredConstraint::IsForeignKey))
+    context.authorizer.CheckSchemaPrivilege(schema, privilege::kUsage);
   table.oid = GenerateOid(context);
   for (const auto& [column, options] : declarations.sequences)
     CreateColumnSequence(binder, table, table.columns[column], options);
