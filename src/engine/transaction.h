@@ -41,6 +41,15 @@ enum class TreeLockMode {
   kExclusive,
 };
 
+enum class CatalogView {
+  // What Transaction::GetCatalogVersion identifies, or a later version on the writer.
+  kCurrent,
+  // As of the transaction's snapshot, or else the statement's.
+  kSnapshot,
+  // The newest that this server has.
+  kLatest,
+};
+
 struct KeyRange {
   // Inclusive.
   std::string start;
@@ -149,6 +158,15 @@ class Transaction {
   // Moves the statement's snapshot to at least `lsn`, which is visible. Throws 25001 if it is older and has been read.
   virtual void AdvanceSnapshot(Lsn lsn) = 0;
 
+  // Keeps the snapshot of a kReadCommitted statement on a replica, where no lock keeps a plan valid until its
+  // execution. Otherwise returns false.
+  virtual bool RetainSnapshot() = 0;
+  // Later statements read at that snapshot, until ReleaseRetainedSnapshot. Returns false if none is retained.
+  virtual bool ReturnToRetainedSnapshot() = 0;
+  virtual void ReleaseRetainedSnapshot() = 0;
+
+  // False in a transaction that began on a replica or a deposed writer.
+  [[nodiscard]] virtual bool IsWriter() const = 0;
   // On the writer, throws 57P03 while the volume refuses writes, and once deposed. Observes nothing and never suspends.
   virtual void CheckWriteAvailability() = 0;
 
@@ -170,6 +188,10 @@ class Transaction {
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;
+  [[nodiscard]] virtual bool HasCreatedTree(TreeId tree) const = 0;
+  // The caller has proved that `tree` belongs to a table that is newer than the transaction's snapshot. Until the
+  // transaction ends, it is empty at a snapshot that lacks it. Reading any other tree that is absent throws 40001.
+  virtual void DeclareEmptyAtSnapshot(TreeId tree) = 0;
 
   // Roughly the share of the tree's leaves that `range` spans at the snapshot, from inner nodes only. Zero for a range
   // within one leaf.
@@ -178,8 +200,7 @@ class Transaction {
   // spans only a few hundred leaves.
   virtual std::vector<KeyRange> DivideRange(TreeId tree, const KeyRange& range) = 0;
 
-  // Reads at the snapshot, with the transaction's own writes. Never waits for a lock. A tree that does not exist at
-  // the snapshot is empty.
+  // Reads at the snapshot, with the transaction's own writes. Never waits for a lock.
   virtual bool Get(TreeId tree, std::string_view key, std::string& value) = 0;
   virtual std::unique_ptr<Cursor> Scan(TreeId tree, KeyRange range, bool is_reverse) = 0;
 
@@ -274,6 +295,14 @@ class Transaction {
   virtual bool GetCatalogEntry(std::string_view key, std::string& value, Lsn& change_lsn) = 0;
   // Every statement that uses what those two returned passes their `change_lsn`, before it takes its snapshot.
   virtual void ObserveCatalogChange(Lsn change_lsn) = 0;
+  // The version of the catalog at the transaction's snapshot, if it has one.
+  virtual std::optional<uint64_t> FindSnapshotCatalogVersion() = 0;
+  // The version of CatalogView::kLatest. Output then needs a confirmation of leadership, at either isolation level.
+  virtual uint64_t GetLatestCatalogVersion() = 0;
+  // These two ignore the transaction's own writes. `version` is set to what they read, and is its `change_lsn`.
+  virtual std::unique_ptr<Cursor> ScanCommittedCatalog(CatalogView view, uint64_t& version) = 0;
+  virtual bool GetCommittedCatalogEntry(CatalogView view, std::string_view key, std::string& value,
+                                        uint64_t& version) = 0;
 
   // Returns a number that no other call on this volume returns, increasing within a process: for keyless rows.
   virtual uint64_t GenerateUniqueId() = 0;

@@ -4,6 +4,7 @@ pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 hexad_add_library(sql
   SOURCES
     access/access_path.cc
+    access/generated_rows.cc
     access/index_matching.cc
     access/row_requester.cc
     access/table_codec.cc
@@ -19,9 +20,12 @@ hexad_add_library(sql
     binder/window_binder.cc
     binder/write_binder.cc
     catalog/catalog.cc
+    catalog/catalog_cache.cc
     catalog/catalog_entry.cc
+    catalog/catalog_snapshot.cc
     catalog/names.cc
     catalog/object_resolver.cc
+    catalog/reference_index.cc
     catalog/sequence_state.cc
     catalog/table.cc
     catalog/type_names.cc

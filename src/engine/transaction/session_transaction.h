@@ -34,6 +34,10 @@ class SessionTransaction final : public Transaction {
   bool ImportSnapshot(Lsn lsn) override;
   Lsn ObserveLastCommit() override;
   void AdvanceSnapshot(Lsn lsn) override;
+  bool RetainSnapshot() override;
+  bool ReturnToRetainedSnapshot() override;
+  void ReleaseRetainedSnapshot() override;
+  [[nodiscard]] bool IsWriter() const override { return is_writer_; }
   void CheckWriteAvailability() override;
 
   bool Prefetch(TreeId tree, std::string_view key) override {
@@ -46,6 +50,8 @@ class SessionTransaction final : public Transaction {
   void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
   bool IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
+  [[nodiscard]] bool HasCreatedTree(TreeId tree) const override { return FindCreatedTree(tree) != nullptr; }
+  void DeclareEmptyAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
   std::vector<KeyRange> DivideRange(TreeId tree, const KeyRange& range) override;
   bool Get(TreeId tree, std::string_view key, std::string& value) override;
@@ -86,6 +92,10 @@ class SessionTransaction final : public Transaction {
   std::unique_ptr<Cursor> ScanCatalog(Lsn& change_lsn) override;
   bool GetCatalogEntry(std::string_view key, std::string& value, Lsn& change_lsn) override;
   void ObserveCatalogChange(Lsn change_lsn) override { RecordObservation(change_lsn); }
+  std::optional<uint64_t> FindSnapshotCatalogVersion() override;
+  uint64_t GetLatestCatalogVersion() override;
+  std::unique_ptr<Cursor> ScanCommittedCatalog(CatalogView view, uint64_t& version) override;
+  bool GetCommittedCatalogEntry(CatalogView view, std::string_view key, std::string& value, uint64_t& version) override;
   uint64_t GenerateUniqueId() override;
 
   void SetCounter(TreeId tree, CounterState state) override;
@@ -145,6 +155,8 @@ class SessionTransaction final : public Transaction {
     return isolation_ == Isolation::kRepeatableRead ? transaction_snapshot_ : statement_snapshot_;
   }
   const Snapshot& GetStatementSnapshot();
+  // Returns the version of the catalog at `snapshot`.
+  uint64_t AcquireCatalogSnapshot(CatalogView view, Snapshot& snapshot);
   bool ReadEntry(const Snapshot& snapshot, size_t visible_write_count, TreeId tree, std::string_view key,
                  std::string& value);
   std::unique_ptr<Cursor> OpenCursor(const Snapshot& snapshot, size_t visible_write_count, TreeId tree, KeyRange range,
@@ -153,6 +165,8 @@ class SessionTransaction final : public Transaction {
   [[nodiscard]] const TreeLocation* FindCreatedTree(TreeId tree) const;
   // Absent if the tree does not exist at `snapshot`. A tree that this transaction created is read as it is now.
   std::optional<TreeVersion> FindTreeVersion(TreeId tree, const Snapshot& snapshot);
+  // FindTreeVersion for reading entries. Throws 40001 if the tree is absent, unless it has been declared empty.
+  std::optional<TreeVersion> GetReadableVersion(TreeId tree, const Snapshot& snapshot);
   // Throws 42P01 if the tree does not exist.
   PageId GetLatestRoot(TreeId tree);
 
@@ -249,6 +263,10 @@ class SessionTransaction final : public Transaction {
   Snapshot transaction_snapshot_;
   // A tree other than the catalog has been read since GetStatementSnapshot last acquired a snapshot.
   bool has_read_snapshot_ = false;
+  bool reads_retained_snapshot_ = false;
+  Snapshot retained_snapshot_{engine_.snapshots};
+  // Those of DeclareEmptyAtSnapshot.
+  std::vector<TreeId> empty_trees_;
   BufferLoan<TransactionBuffers> loan_{engine_.spare_transaction_buffers};
   WriteSet write_set_;
   Prewriter prewriter_{engine_, context_, reader_, write_set_};

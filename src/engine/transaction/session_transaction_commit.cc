@@ -76,6 +76,8 @@ void SessionTransaction::EndTransaction() {
   ReleaseAfter({});
   statement_snapshot_.Release();
   transaction_snapshot_.Release();
+  if (retained_snapshot_.IsHeld()) ReleaseRetainedSnapshot();
+  empty_trees_.clear();
   reader_.DiscardOldVersions();
   prewriter_.Clear(/*is_committed=*/false);
   write_set_.Clear();

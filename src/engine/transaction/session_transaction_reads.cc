@@ -5,6 +5,7 @@
 #include "engine/error.h"
 #include "engine/transaction/session_transaction.h"
 #include "runtime/fiber.h"
+#include "runtime/probe.h"
 
 namespace hexad::engine {
 namespace {
@@ -14,6 +15,7 @@ struct SessionReadView final : ReadView {
 
   Snapshot snapshot;
   WriteSet::Position writes;
+  std::vector<TreeId> empty_trees;
 };
 
 }  // namespace
@@ -22,6 +24,7 @@ std::unique_ptr<ReadView> SessionTransaction::SaveReadView() {
   auto view = std::make_unique<SessionReadView>(engine_.snapshots);
   view->snapshot.AcquireSame(GetStatementSnapshot());
   view->writes = write_set_.GetPosition();
+  view->empty_trees = empty_trees_;
   has_read_snapshot_ = true;
   return view;
 }
@@ -36,6 +39,7 @@ void SessionTransaction::RestoreReadView(const ReadView& view) {
   if (isolation_ == Isolation::kReadCommitted) statement_snapshot_.AcquireSame(saved_view.snapshot);
   visible_write_count_ = saved_view.writes.write_count;
   view_row_count_ = saved_view.writes.row_count;
+  if (empty_trees_.empty()) empty_trees_ = saved_view.empty_trees;
   has_read_snapshot_ = true;
 }
 
@@ -59,17 +63,21 @@ bool SessionTransaction::IsRangeInOneCachedLeaf(TreeId tree, std::string_view fi
 }
 
 double SessionTransaction::EstimateRangeFraction(TreeId tree, const KeyRange& range) {
-  const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
+  const std::optional<TreeVersion> version = GetReadableVersion(tree, GetStatementSnapshot());
   return version ? reader_.EstimateRangeFraction(version->root, range, version->lsn) : 0;
 }
 
 std::vector<KeyRange> SessionTransaction::DivideRange(TreeId tree, const KeyRange& range) {
-  const std::optional<TreeVersion> version = FindTreeVersion(tree, GetStatementSnapshot());
+  const std::optional<TreeVersion> version = GetReadableVersion(tree, GetStatementSnapshot());
   return version ? DivideKeyRange(reader_, version->root, range, version->lsn) : std::vector<KeyRange>();
 }
 
 bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
   return FindTreeVersion(tree, GetStatementSnapshot()).has_value();
+}
+
+void SessionTransaction::DeclareEmptyAtSnapshot(TreeId tree) {
+  if (std::ranges::find(empty_trees_, tree) == empty_trees_.end()) empty_trees_.push_back(tree);
 }
 
 bool SessionTransaction::Get(TreeId tree, std::string_view key, std::string& value) {
@@ -88,7 +96,7 @@ bool SessionTransaction::ReadEntry(const Snapshot& snapshot, size_t visible_writ
       }
     }
   }
-  const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
+  const std::optional<TreeVersion> version = GetReadableVersion(tree, snapshot);
   return version && reader_.ReadEntry(version->root, key, version->lsn, value, prefetcher_.TakeHint(tree, key, hash));
 }
 
@@ -138,6 +146,40 @@ bool SessionTransaction::GetCatalogEntry(std::string_view key, std::string& valu
   return is_present;
 }
 
+std::optional<uint64_t> SessionTransaction::FindSnapshotCatalogVersion() {
+  if (!transaction_snapshot_.IsHeld()) return std::nullopt;
+  return std::min(transaction_snapshot_.GetLsn(), engine_.snapshots.GetSchemaLsn()).GetValue();
+}
+
+uint64_t SessionTransaction::GetLatestCatalogVersion() {
+  RecordObservation(Lsn());
+  if (is_writer_) return engine_.snapshots.GetSchemaLsn().GetValue();
+  const Lsn visible_lsn = std::max(engine_.snapshots.GetVisibleLsn(), GetStatementSnapshot().GetLsn());
+  return std::min(visible_lsn, engine_.snapshots.GetSchemaLsn()).GetValue();
+}
+
+uint64_t SessionTransaction::AcquireCatalogSnapshot(CatalogView view, Snapshot& snapshot) {
+  if (view == CatalogView::kSnapshot || (view == CatalogView::kCurrent && !is_writer_)) {
+    snapshot.AcquireSame(transaction_snapshot_.IsHeld() ? transaction_snapshot_ : GetStatementSnapshot());
+  } else {
+    snapshot.Acquire(context_.loop, is_writer_ ? engine_.snapshots.GetSchemaLsn() : GetStatementSnapshot().GetLsn());
+  }
+  return std::min(snapshot.GetLsn(), engine_.snapshots.GetSchemaLsn()).GetValue();
+}
+
+std::unique_ptr<Cursor> SessionTransaction::ScanCommittedCatalog(CatalogView view, uint64_t& version) {
+  Snapshot snapshot(engine_.snapshots);
+  version = AcquireCatalogSnapshot(view, snapshot);
+  return OpenCursor(snapshot, 0, kCatalogTree, {}, false);
+}
+
+bool SessionTransaction::GetCommittedCatalogEntry(CatalogView view, std::string_view key, std::string& value,
+                                                  uint64_t& version) {
+  Snapshot snapshot(engine_.snapshots);
+  version = AcquireCatalogSnapshot(view, snapshot);
+  return ReadEntry(snapshot, 0, kCatalogTree, key, value);
+}
+
 OutputBarrier SessionTransaction::TakeOutputBarrier() {
   return {GetObservations().lsn, std::exchange(needs_leadership_, false)};
 }
@@ -177,9 +219,22 @@ void SessionTransaction::AcquireSnapshot(Snapshot& snapshot) {
 const Snapshot& SessionTransaction::GetStatementSnapshot() {
   Snapshot& snapshot = SelectSnapshot();
   if (snapshot.IsHeld()) return snapshot;
-  AcquireSnapshot(snapshot);
+  reads_retained_snapshot_ ? snapshot.AcquireSame(retained_snapshot_) : AcquireSnapshot(snapshot);
   has_read_snapshot_ = false;
   return snapshot;
+}
+
+bool SessionTransaction::RetainSnapshot() {
+  if (is_writer_ || isolation_ != Isolation::kReadCommitted || !statement_snapshot_.IsHeld()) return false;
+  retained_snapshot_.AcquireSame(statement_snapshot_);
+  return true;
+}
+
+bool SessionTransaction::ReturnToRetainedSnapshot() { return reads_retained_snapshot_ = retained_snapshot_.IsHeld(); }
+
+void SessionTransaction::ReleaseRetainedSnapshot() {
+  retained_snapshot_.Release();
+  reads_retained_snapshot_ = false;
 }
 
 Lsn SessionTransaction::ExportSnapshot() {
@@ -228,7 +283,7 @@ std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot,
   const TransactionCursor::Source source{*this, write_set_, reader_, engine_.snapshots,
                                          is_writer_ ? &engine_.maintenance : nullptr};
   return std::make_unique<TransactionCursor>(source, snapshot, visible_write_count, tree,
-                                             FindTreeVersion(tree, snapshot), std::move(range), is_reverse);
+                                             GetReadableVersion(tree, snapshot), std::move(range), is_reverse);
 }
 
 const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {
@@ -241,6 +296,17 @@ std::optional<TreeVersion> SessionTransaction::FindTreeVersion(TreeId tree, cons
   if (const TreeLocation* const location = FindCreatedTree(tree)) return TreeVersion{location->root, kCurrentVersion};
   const std::optional<PageId> root = engine_.directory.FindRoot(reader_, tree, snapshot.GetLsn());
   return root ? std::optional(TreeVersion{*root, snapshot.GetLsn()}) : std::nullopt;
+}
+
+std::optional<TreeVersion> SessionTransaction::GetReadableVersion(TreeId tree, const Snapshot& snapshot) {
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
+  if (!version && std::ranges::find(empty_trees_, tree) == empty_trees_.end()) [[unlikely]] {
+    RecordProbe("engine.tree_absent_at_snapshot");
+    throw Error(sql_state::kSerializationFailure,
+                "could not serialize access due to a concurrent schema change: tree {} does not exist at LSN {}", tree,
+                snapshot.GetLsn().GetValue());
+  }
+  return version;
 }
 
 PageId SessionTransaction::GetLatestRoot(TreeId tree) {

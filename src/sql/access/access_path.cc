@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "sql/access/index_matching.h"
+#include "sql/catalog/catalog.h"
 
 namespace hexad::sql {
 namespace {
@@ -103,7 +104,8 @@ std::vector<Expression> ListKeys(const Table& table, const Index& index, Executi
 
 // `keys` give the order of an index's entries.
 std::optional<bool> FindScanDirection(const Table& table, std::vector<Expression> keys,
-                                      std::span<const Conjunct> conjuncts, std::span<const SortKey> order) {
+                                      std::span<const Conjunct> conjuncts, std::span<const SortKey> order,
+                                      const SessionCatalog& catalog) {
   const auto is_fixed = [conjuncts](const Expression& key) {
     const Conjunct* equality = FindConjunct(conjuncts, Conjunct::Kind::kEquality, key);
     return equality != nullptr && equality->GetValueCount() == 1;
@@ -115,7 +117,7 @@ std::optional<bool> FindScanDirection(const Table& table, std::vector<Expression
   for (const auto& [expression, is_descending, are_nulls_first] : order) {
     if (is_fixed(expression) && !CallsVolatileFunction(expression)) continue;
     if (next_key == keys.end() || !IsSameComputation(expression, *next_key)) return std::nullopt;
-    const bool is_not_null = next_key->kind == kColumn && table.columns[next_key->detail].is_not_null;
+    const bool is_not_null = next_key->kind == kColumn && catalog.IsNeverNull(table, table.columns[next_key->detail]);
     ++next_key;
     if (is_reverse.value_or(is_descending) != is_descending) return std::nullopt;
     if (are_nulls_first != is_descending && !is_not_null) return std::nullopt;
@@ -144,7 +146,7 @@ Candidate MatchIndex(const Table& table, const Index& index, std::span<const Con
   if (order.empty()) return candidate;
   // Entries with equal index columns are in the order of the primary key.
   std::ranges::move(ListKeys(table, table.primary_key, context), std::back_inserter(keys));
-  candidate.is_reverse = FindScanDirection(table, std::move(keys), conjuncts, order);
+  candidate.is_reverse = FindScanDirection(table, std::move(keys), conjuncts, order, context.catalog);
   return candidate;
 }
 

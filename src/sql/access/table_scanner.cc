@@ -75,9 +75,8 @@ void TableScanner::Open(std::optional<uint64_t> row_limit) {
   next_entry_ = entry_count_ = 0;
   reads_table_ = IsByPrimaryKey();
   if (plan_.table.generate_rows != nullptr) {
-    element_bytes_.reset();
-    view_rows_ = plan_.table.generate_rows(*context_);
-    std::ranges::reverse(view_rows_);
+    view_rows_.reset();
+    view_rows_ = std::make_unique<GeneratedRows>(plan_.table, plan_.filter, *context_);
     return;
   }
   row_filter_ = &plan_.path.residual_filter;
@@ -122,9 +121,8 @@ size_t TableScanner::GetElementBytes() const {
   if (!element_bytes_) {
     element_bytes_ = 0;
     for (const std::string& prefix : prefixes_) *element_bytes_ += prefix.capacity();
-    for (const Row& row : view_rows_) *element_bytes_ += row.size() * sizeof(Value) + GetAllocatedStringBytes(row);
   }
-  return *element_bytes_;
+  return *element_bytes_ + (view_rows_ == nullptr ? 0 : view_rows_->GetUnchargedBytes());
 }
 
 void TableScanner::ComputeRanges(std::optional<uint64_t> row_limit) {
@@ -336,10 +334,8 @@ void TableScanner::ReadIndexedRow(std::string_view index_key, std::string_view i
 }
 
 bool TableScanner::ReadViewRow() {
-  if (view_rows_.empty()) return false;
-  row_ = std::move(view_rows_.back());
-  view_rows_.pop_back();
-  return true;
+  if (view_rows_ != nullptr && !view_rows_->ReadRow(row_)) view_rows_.reset();
+  return view_rows_ != nullptr;
 }
 
 bool TableScanner::ReadRowOfAnySource() {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sql/access/access_path.h"
+#include "sql/access/generated_rows.h"
 #include "sql/access/row_requester.h"
 #include "sql/access/table_codec.h"
 #include "sql/limits.h"
@@ -208,9 +209,9 @@ class TableScanner {
   bool reads_cursor_directly_ = false;
   // The part of the filter that this execution's ranges do not ensure.
   const std::optional<Expression>* row_filter_ = &plan_.filter;
-  // The remaining rows of a system view, in reverse.
-  std::vector<Row> view_rows_;
-  // Of the elements of `prefixes_` and `view_rows_`. Computed once for each execution, as a portal asks at each fetch.
+  // Of a system view. Null after the last.
+  std::unique_ptr<GeneratedRows> view_rows_;
+  // Of the elements of `prefixes_`. Computed once for each execution, as a portal asks at each fetch.
   mutable std::optional<size_t> element_bytes_;
 
   std::string_view key_;

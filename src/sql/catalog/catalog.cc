@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/probe.h"
 #include "sql/catalog/system_views.h"
 #include "sql/parser/syntax.h"
 
@@ -21,64 +20,120 @@ const Map::mapped_type* FindValue(const Map& map, const Key& key) {
   return entry == map.end() ? nullptr : &entry->second;
 }
 
-[[noreturn]] void ThrowConcurrentChange(const Table& table) {
-  RecordProbe("sql.schema_newer_than_snapshot");
-  throw Error(sql_state::kSerializationFailure,
-              R"(could not serialize access due to a concurrent change of table "{}")", table.name);
+// `read_entry` returns false if the key is absent.
+std::shared_ptr<const Catalog> ReadPart(std::string_view key,
+                                        absl::FunctionRef<bool(std::string& entry, Lsn& change_lsn)> read_entry) {
+  auto catalog = std::make_shared<Catalog>();
+  catalog->key = key;
+  if (key == MakeSchemaKey(kUserSchema)) catalog->AddInitialSchema();
+  if (std::string entry; read_entry(entry, catalog->change_lsn)) {
+    catalog->AddEntry(key, entry);
+    catalog->stored_entry = std::move(entry);
+  }
+  return catalog;
 }
 
 }  // namespace
 
-std::shared_ptr<const Catalog> CatalogCache::FindCatalog(uint64_t version, std::string_view key) {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = catalogs_.find(absl::string_view(key.data(), key.size()));
-  return version == version_ && entry != catalogs_.end() ? entry->second : nullptr;
-}
-
-void CatalogCache::StoreCatalog(uint64_t version, std::string_view key, const std::shared_ptr<const Catalog>& catalog) {
-  // Destroyed without the lock.
-  CatalogMap outdated_catalogs;
-  const std::scoped_lock lock(mutex_);
-  if (version < version_) return;
-  if (std::exchange(version_, version) != version) outdated_catalogs.swap(catalogs_);
-  catalogs_.try_emplace(std::string(key), catalog);
-}
-
 std::shared_ptr<const Catalog> SessionCatalog::GetWhole() {
   UpdateVersion();
-  return ObserveUse(LoadCatalog("", [this] {
-    auto catalog = std::make_shared<Catalog>();
-    const std::unique_ptr<engine::Cursor> cursor = transaction_.ScanCatalog(catalog->change_lsn);
-    catalog->AddInitialSchema();
-    for (std::string_view key, entry; cursor->ReadNext(key, entry);) catalog->AddEntry(key, entry);
-    return catalog;
-  }));
+  if (!has_own_changes_) return ObserveUse(cache_.GetWhole(transaction_, engine::CatalogView::kCurrent, version_));
+  if (own_whole_ == nullptr) {
+    Lsn change_lsn;
+    const std::unique_ptr<engine::Cursor> cursor = transaction_.ScanCatalog(change_lsn);
+    own_whole_ = cache_.DecodeWhole(*cursor, change_lsn);
+  }
+  return ObserveUse(own_whole_);
 }
 
 const std::shared_ptr<const Catalog>& SessionCatalog::AddPart(std::string_view key) {
-  std::shared_ptr<const Catalog> part = LoadCatalog(key, [&] {
-    auto catalog = std::make_shared<Catalog>();
-    catalog->key = key;
-    if (key == MakeSchemaKey(kUserSchema)) catalog->AddInitialSchema();
-    if (std::string entry; transaction_.GetCatalogEntry(key, entry, catalog->change_lsn)) {
-      catalog->AddEntry(key, entry);
-      catalog->stored_entry = std::move(entry);
-    }
-    return catalog;
-  });
-  if (parts_.size() == kMaxSessionPartCount) parts_.clear();
-  return parts_[std::string(key)] = std::move(part);
+  std::shared_ptr<const Catalog> part = LoadPart(key);
+  if (requires_snapshot_names_) CheckNamesMatchSnapshot(*part);
+  if (parts_.size() == kMaxSessionPartCount) {
+    parts_.clear();
+    has_evicted_parts_ = true;
+  }
+  return parts_[part->key] = part;
 }
 
-std::shared_ptr<const Catalog> SessionCatalog::LoadCatalog(
-    std::string_view key, absl::FunctionRef<std::shared_ptr<const Catalog>()> read_catalog) {
-  if (has_own_changes_) return read_catalog();
-  if (std::shared_ptr<const Catalog> catalog = cache_.FindCatalog(version_, key)) return catalog;
-  std::shared_ptr<const Catalog> catalog = read_catalog();
+std::shared_ptr<const Catalog> SessionCatalog::LoadPart(std::string_view key) {
+  std::shared_ptr<const Catalog> part = has_own_changes_ ? nullptr : cache_.FindPart(version_, key);
+  if (part != nullptr) return part;
+  part = ReadPart(
+      key, [&](std::string& entry, Lsn& change_lsn) { return transaction_.GetCatalogEntry(key, entry, change_lsn); });
   // If the version moved, the read may have been of the later one. Absent names are not stored, as they have no bound.
-  const bool is_present = key.empty() || !catalog->stored_entry.empty() || !catalog->schemas.empty();
-  if (is_present && transaction_.GetCatalogVersion() == version_) cache_.StoreCatalog(version_, key, catalog);
-  return catalog;
+  const bool is_present = !part->stored_entry.empty() || !part->schemas.empty();
+  if (is_present && !has_own_changes_ && transaction_.GetCatalogVersion() == version_) cache_.StorePart(version_, part);
+  return part;
+}
+
+std::shared_ptr<const Catalog> SessionCatalog::GetCommittedPart(engine::CatalogView view, std::string_view key,
+                                                                CatalogMap& parts) {
+  if (const auto* part = FindValue(parts, absl::string_view(key.data(), key.size()))) return *part;
+  std::shared_ptr<const Catalog> part = ReadPart(key, [&](std::string& entry, Lsn& change_lsn) {
+    uint64_t version = 0;
+    const bool is_present = transaction_.GetCommittedCatalogEntry(view, key, entry, version);
+    change_lsn = Lsn::FromValue(version);
+    return is_present;
+  });
+  if (parts.size() == kMaxSessionPartCount) parts.clear();
+  return parts[part->key] = part;
+}
+
+const ReferenceIndex& SessionCatalog::GetReferenceIndex() {
+  cache_.BuildReferenceIndex(transaction_);
+  return cache_.GetReferenceIndex();
+}
+
+std::shared_ptr<const Catalog> SessionCatalog::FindTablePart(Oid oid) {
+  const ReferenceIndex& index = GetReferenceIndex();
+  // A pass can miss a table that is renamed meanwhile.
+  for (uint64_t generation = GetGeneration();; transaction_.CheckForInterrupt()) {
+    for (const std::string& key : index.ListKeys(oid)) {
+      const std::shared_ptr<const Catalog>& part = GetPart(key);
+      if (part->FindTableByOid(oid) != nullptr) return part;
+    }
+    if (const uint64_t current = GetGeneration(); std::exchange(generation, current) == current) break;
+  }
+  ObserveChange(index.GetLastRemovalLsn());
+  return nullptr;
+}
+
+std::vector<Oid> SessionCatalog::ListCandidates(ReferenceTerm term) {
+  const ReferenceIndex& index = GetReferenceIndex();
+  std::vector<Oid> oids = index.ListObjects(term);
+  ObserveChange(index.GetLastRemovalLsn());
+  return oids;
+}
+
+std::vector<std::shared_ptr<const Catalog>> SessionCatalog::ListCandidateTables(ReferenceTerm term) {
+  std::vector<std::shared_ptr<const Catalog>> parts;
+  for (const Oid oid : ListCandidates(term)) {
+    transaction_.CheckForInterrupt();
+    if (std::shared_ptr<const Catalog> part = FindTablePart(oid)) parts.push_back(std::move(part));
+  }
+  std::ranges::sort(parts, {}, &Catalog::key);
+  return parts;
+}
+
+uint64_t SessionCatalog::GetPrivilegeGeneration() {
+  UpdateVersion();
+  const uint64_t version = transaction_.GetLatestCatalogVersion();
+  if (std::exchange(privilege_version_, version) != version) {
+    privilege_parts_.clear();
+    ++privilege_change_count_;
+  }
+  return generation_ + privilege_change_count_;
+}
+
+std::shared_ptr<const Catalog> SessionCatalog::GetPrivilegePart(std::string_view key) {
+  if (!HasNewerPrivileges()) return GetPart(key);
+  return ObserveUse(GetCommittedPart(engine::CatalogView::kLatest, key, privilege_parts_));
+}
+
+std::shared_ptr<const Catalog> SessionCatalog::GetWholeForPrivileges() {
+  if (!HasNewerPrivileges()) return GetWhole();
+  return ObserveUse(cache_.GetWhole(transaction_, engine::CatalogView::kLatest, privilege_version_));
 }
 
 const std::vector<std::string>& SessionCatalog::GetSearchPath() {
@@ -178,7 +233,7 @@ void SessionCatalog::RecordDependencyOnAllObjects() {
 
 CatalogStamp SessionCatalog::RepeatLookups(const CatalogStamp& stamp) {
   stamp_ = {.change_lsn = stamp.change_lsn};
-  if (stamp.change_lsn != Lsn()) transaction_.ObserveCatalogChange(stamp.change_lsn);
+  if (stamp.change_lsn != Lsn()) ObserveChange(stamp.change_lsn);
   if (stamp.generation != 0) RecordDependencyOnAllObjects();
   if (stamp.path_version != 0) GetSearchPath();
   return TakeStamp();
@@ -188,61 +243,51 @@ void SessionCatalog::DiscardParts() {
   ++generation_;
   parts_.clear();
   object_parts_.clear();
-  checked_tables_.clear();
+  own_whole_.reset();
+  has_evicted_parts_ = false;
 }
 
-size_t SessionCatalog::CountIndexesInSnapshot(const Table& table) {
-  if (std::ranges::find(checked_tables_, table.primary_key.tree) != checked_tables_.end()) return table.indexes.size();
-  if (transaction_.ExistsAtSnapshot(table.primary_key.tree)) {
-    for (size_t position = 0; position < table.indexes.size(); ++position) {
-      const Index& index = table.indexes[position];
-      if (index.state != IndexState::kReady) continue;
-      if (!transaction_.ExistsAtSnapshot(index.auxiliary_trees.empty() ? index.tree : index.auxiliary_trees.front()))
-        return position;
-    }
-  } else if (std::string entry; transaction_.Get(engine::kCatalogTree, table.key, entry)) {
-    ThrowConcurrentChange(table);
-  }
-  checked_tables_.push_back(table.primary_key.tree);
-  return table.indexes.size();
-}
-
-void SessionCatalog::CheckSnapshotCoversTable(const Table& table) {
-  if (CountIndexesInSnapshot(table) < table.indexes.size()) ThrowConcurrentChange(table);
+void SessionCatalog::OnObservationsDiscarded() {
+  if (observed_change_lsn_ <= transaction_.GetObservations().lsn) return;
+  observed_change_lsn_ = Lsn();
+  DiscardParts();
 }
 
 bool SessionCatalog::InsertEntry(std::string_view key, std::string_view entry) {
   // The first test avoids waiting for, and keeping, the lock of an existing name.
   if (!GetPart(key)->stored_entry.empty() || !transaction_.Insert(engine::kCatalogTree, key, entry)) return false;
-  OnChange();
+  OnChange(key, entry);
   return true;
 }
 
 void SessionCatalog::PutEntry(std::string_view key, std::string_view entry) {
   transaction_.Put(engine::kCatalogTree, key, entry);
-  OnChange();
+  OnChange(key, entry);
 }
 
 void SessionCatalog::EraseEntry(std::string_view key) {
   std::string entry;
   transaction_.LockAndGet(engine::kCatalogTree, key, entry);
   transaction_.Erase(engine::kCatalogTree, key);
-  OnChange();
+  OnChange(key, "");
 }
 
-void SessionCatalog::OnChange() {
+void SessionCatalog::OnChange(std::string_view key, std::string_view entry) {
   has_own_changes_ = true;
+  pending_references_.AddChange(key, entry);
   DiscardParts();
 }
 
 void SessionCatalog::OnSavepointRollback() {
-  checked_tables_.clear();
-  if (has_own_changes_) DiscardParts();
+  if (!has_own_changes_) return;
+  pending_references_.OnSavepointRollback();
+  DiscardParts();
 }
 
 void SessionCatalog::OnTransactionEnd() {
-  OnSavepointRollback();
-  has_own_changes_ = false;
+  if (std::exchange(has_own_changes_, false)) DiscardParts();
+  requires_snapshot_names_ = false;
+  if (snapshot_whole_ != nullptr || !snapshot_parts_.empty()) DiscardSnapshotParts();
 }
 
 }  // namespace hexad::sql

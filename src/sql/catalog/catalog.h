@@ -1,9 +1,9 @@
 // The schema: decoded from the catalog tree one entry at a time, cached by its version, and changed transactionally.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -11,12 +11,10 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "engine/transaction.h"
+#include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/catalog_entry.h"
 
 namespace hexad::sql {
-
-// By key. The whole schema has the empty key.
-using CatalogMap = absl::flat_hash_map<std::string, std::shared_ptr<const Catalog>>;
 
 // What the names in a plan depend on, besides the parts that hold its tables. Zero means no dependency.
 struct CatalogStamp {
@@ -28,16 +26,12 @@ struct CatalogStamp {
   Lsn change_lsn;
 };
 
-// What sessions have loaded of the newest committed version. Thread-safe.
-class CatalogCache {
- public:
-  std::shared_ptr<const Catalog> FindCatalog(uint64_t version, std::string_view key);
-  void StoreCatalog(uint64_t version, std::string_view key, const std::shared_ptr<const Catalog>& catalog);
-
- private:
-  std::mutex mutex_;
-  uint64_t version_ = 0;
-  CatalogMap catalogs_;
+// How far the current definition of a table agrees with the rows of a REPEATABLE READ snapshot.
+struct SnapshotCoverage {
+  // How many of Table::indexes, from the first, can be read.
+  size_t index_count = 0;
+  // The ids of the columns whose NOT NULL is newer than the snapshot.
+  std::vector<uint32_t> nullable_column_ids;
 };
 
 // A session's view of the schema: the committed version, with its transaction's own changes. Its session's fiber owns
@@ -85,7 +79,7 @@ class SessionCatalog {
   bool IsCurrent(const CatalogStamp& stamp) {
     if (stamp.path_version == 0 && stamp.generation == 0) return true;
     UpdateSearchPath();
-    if (stamp.generation != 0) transaction_.ObserveCatalogChange(stamp.change_lsn);
+    if (stamp.generation != 0) ObserveChange(stamp.change_lsn);
     return (stamp.path_version == 0 || stamp.path_version == path_version_) &&
            (stamp.generation == 0 || stamp.generation == generation_);
   }
@@ -100,12 +94,50 @@ class SessionCatalog {
     return generation_;
   }
 
-  // These two are for REPEATABLE READ, under which a tree that is newer than the snapshot would appear empty.
-  // Returns how many of `table.indexes`, from the first, agree with the snapshot's rows. Throws 40001 if the rows have
-  // moved to a new tree since.
-  size_t CountIndexesInSnapshot(const Table& table);
-  // Throws 40001 unless all of them do.
+  // Follows engine::Transaction::DiscardObservations, so that no cache keeps an entry that is no longer observed.
+  void OnObservationsDiscarded();
+
+  // The lookups below take time in proportion to their results, and are for the writer only.
+  // The part of the table or view with `oid`, or null.
+  std::shared_ptr<const Catalog> FindTablePart(Oid oid);
+  // In ascending order, the OIDs of all objects that have `term`, and possibly of others.
+  std::vector<Oid> ListCandidates(ReferenceTerm term);
+  // The parts of the tables and views among those, in order of their keys.
+  std::vector<std::shared_ptr<const Catalog>> ListCandidateTables(ReferenceTerm term);
+
+  // Privileges come from the newest catalog that the server has, which on a replica may be newer than the snapshot.
+  // Changes whenever that may have, and makes the statement's output depend on it.
+  uint64_t GetPrivilegeGeneration();
+  // The methods below follow it. False if GetPart reads the same version.
+  [[nodiscard]] bool HasNewerPrivileges() const { return privilege_version_ > version_ && !transaction_.IsWriter(); }
+  std::shared_ptr<const Catalog> GetPrivilegePart(std::string_view key);
+  std::shared_ptr<const Catalog> GetWholeForPrivileges();
+
+  // The methods below are in catalog_snapshot.cc.
+
+  // What pg_catalog shows: the transaction's snapshot, if it has one and has not changed the schema, and else GetWhole.
+  std::shared_ptr<const Catalog> GetWholeForListing();
+  // The client may have learned the snapshot's names. Until the transaction ends, looking one up throws 40001 if it has
+  // since got another meaning.
+  void RequireSnapshotNames();
+  // After that: GetWholeForListing, if it is older than the current version. Otherwise null.
+  std::shared_ptr<const Catalog> FindOlderListing();
+
+  // These two are for REPEATABLE READ. They throw 40001 if the rows have moved to a new tree since the snapshot. The
+  // trees of a table that is newer than the snapshot then read as empty.
+  SnapshotCoverage GetSnapshotCoverage(const Table& table);
+  // Also throws 40001 if an index is newer.
   void CheckSnapshotCoversTable(const Table& table);
+  // While a statement is planned for such a snapshot: pairs of a table's OID and one of its `nullable_column_ids`.
+  void SetNullableColumns(std::vector<std::pair<Oid, uint32_t>> columns) { nullable_columns_ = std::move(columns); }
+  // Whether a plan may rely on the column's NOT NULL.
+  [[nodiscard]] bool IsNeverNull(const Table& table, const Column& column) const {
+    return column.is_not_null && std::ranges::count(nullable_columns_, std::pair(table.oid, column.id)) == 0;
+  }
+
+  void SetStatementUsesTables(bool uses_tables) { statement_uses_tables_ = uses_tables; }
+  // As engine::Transaction::AdvanceSnapshot. Throws 40001 if that may have outdated the running statement's plan.
+  void AdvanceSnapshot(Lsn lsn);
 
   // Locks a schema, type or sequence until the transaction ends: with kRead to refer to it, with kShared to draw values
   // from it, with kWriteExclusive to change it, and with kExclusive to drop it. No tree has the ids of these locks.
@@ -120,7 +152,14 @@ class SessionCatalog {
   void StoreTable(const Table& table) { PutEntry(table.key, EncodeEntry(table)); }
 
   void OnSavepointRollback();
+  // Precedes the engine's commit or rollback.
   void OnTransactionEnd();
+  // Follows it. `commit_lsn` is zero unless the transaction has committed writes.
+  void PublishChanges(Lsn commit_lsn) {
+    if (!pending_references_.IsEmpty()) [[unlikely]] {
+      pending_references_.EndTransaction(commit_lsn);
+    }
+  }
 
  private:
   static constexpr engine::TreeId kFirstObjectLock = engine::TreeId{1} << 63;
@@ -131,9 +170,13 @@ class SessionCatalog {
       DiscardParts();
     }
   }
+  void ObserveChange(Lsn change_lsn) {
+    transaction_.ObserveCatalogChange(change_lsn);
+    observed_change_lsn_ = std::max(observed_change_lsn_, change_lsn);
+  }
   const std::shared_ptr<const Catalog>& ObserveUse(const std::shared_ptr<const Catalog>& catalog) {
     if (catalog->change_lsn != Lsn()) {
-      transaction_.ObserveCatalogChange(catalog->change_lsn);
+      ObserveChange(catalog->change_lsn);
       stamp_.change_lsn = std::max(stamp_.change_lsn, catalog->change_lsn);
     }
     return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter): callers use it within their expression.
@@ -143,15 +186,26 @@ class SessionCatalog {
     if (path_generation_ != generation_ || path_setting_ != settings_.GetValues().search_path) [[unlikely]] {
       LoadSearchPath();
     }
-    if (path_change_lsn_ != Lsn()) transaction_.ObserveCatalogChange(path_change_lsn_);
+    if (path_change_lsn_ != Lsn()) ObserveChange(path_change_lsn_);
   }
   void LoadSearchPath();
   void DiscardParts();
   const Catalog& GetObjectPart(Oid oid);
   const std::shared_ptr<const Catalog>& AddPart(std::string_view key);
-  std::shared_ptr<const Catalog> LoadCatalog(std::string_view key,
-                                             absl::FunctionRef<std::shared_ptr<const Catalog>()> read_catalog);
-  void OnChange();
+  std::shared_ptr<const Catalog> LoadPart(std::string_view key);
+  // Reads the part unless `parts`, which are all of `view`, has it.
+  std::shared_ptr<const Catalog> GetCommittedPart(engine::CatalogView view, std::string_view key, CatalogMap& parts);
+  const ReferenceIndex& GetReferenceIndex();
+  // An empty `entry` stands for an erasure.
+  void OnChange(std::string_view key, std::string_view entry);
+
+  // These are in catalog_snapshot.cc. The transaction has a snapshot, or takes one for the statement.
+  bool IsSnapshotOlder();
+  const std::shared_ptr<const Catalog>& GetSnapshotWhole();
+  // The definition at the snapshot of the table with the OID of `table`, or null. Lasts until the next call.
+  const Table* FindSnapshotTable(const Table& table);
+  void CheckNamesMatchSnapshot(const Catalog& part);
+  void DiscardSnapshotParts();
 
   CatalogCache& cache_;
   engine::Transaction& transaction_;
@@ -172,8 +226,23 @@ class SessionCatalog {
   Lsn path_change_lsn_;
   CatalogStamp stamp_;
   bool has_own_changes_ = false;
-  // The tables of that version, by their row trees, whose indexes this transaction has all found in its snapshot.
-  std::vector<engine::TreeId> checked_tables_;
+  bool requires_snapshot_names_ = false;
+  bool statement_uses_tables_ = false;
+  // `parts_` lacks some of what the session has used of `version_`.
+  bool has_evicted_parts_ = false;
+  // The newest Catalog::change_lsn that the session has used since observations were last discarded.
+  Lsn observed_change_lsn_;
+  // With the transaction's own changes. No other whole catalog is kept between transactions.
+  std::shared_ptr<const Catalog> own_whole_;
+  // What the transaction has used of its snapshot's catalog.
+  std::shared_ptr<const Catalog> snapshot_whole_;
+  CatalogMap snapshot_parts_;
+  // On a replica: what the session has used of `privilege_version_`.
+  uint64_t privilege_version_ = 0;
+  uint64_t privilege_change_count_ = 0;
+  CatalogMap privilege_parts_;
+  std::vector<std::pair<Oid, uint32_t>> nullable_columns_;
+  PendingReferences pending_references_{cache_.GetReferenceIndex()};
 };
 
 }  // namespace hexad::sql

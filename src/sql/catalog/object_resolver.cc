@@ -23,6 +23,29 @@ std::string QuoteName(const std::string& schema, const std::string& name, bool i
   return is_visible ? QuoteIdentifier(name) : fmt::format("{}.{}", QuoteIdentifier(schema), QuoteIdentifier(name));
 }
 
+std::optional<std::string> FormatSchemaName(const Catalog& catalog, Oid oid) {
+  for (const auto& [name, schema] : catalog.schemas) {
+    if (schema.oid == oid) return QuoteIdentifier(name);
+  }
+  return std::nullopt;
+}
+
+// Whether the search path finds `name` in `listing`. `make_key` is MakeRelationKey or MakeTypeKey.
+bool IsVisibleIn(const Catalog& listing, SessionCatalog& catalog, QualifiedName name,
+                 std::string (*make_key)(QualifiedName)) {
+  const std::vector<std::string>& schemas = catalog.GetSearchPath();
+  const auto schema = std::ranges::find_if(
+      schemas, [&](const std::string& candidate) { return listing.HasRelation(make_key({candidate, name.name})); });
+  return schema != schemas.end() && *schema == name.schema;
+}
+
+std::optional<QualifiedName> FindRelationName(const Catalog& catalog, Oid oid) {
+  if (const auto sequence = catalog.sequences.find(oid); sequence != catalog.sequences.end())
+    return QualifiedName{sequence->second.schema, sequence->second.name};
+  const auto key = catalog.relation_keys.find(oid);
+  return key == catalog.relation_keys.end() ? std::nullopt : std::optional(SplitRelationKey(key->second));
+}
+
 }  // namespace
 
 std::vector<std::string> ParseDottedName(std::string_view text) {
@@ -82,11 +105,10 @@ std::optional<std::string> CatalogObjectResolver::FormatObjectName(TypeId type, 
   }
   if (oid == kPgCatalogOid || oid == kInformationSchemaOid)
     return oid == kPgCatalogOid ? "pg_catalog" : "information_schema";
-  const std::shared_ptr<const Catalog> catalog = catalog_.GetWhole();
-  for (const auto& [name, schema] : catalog->schemas) {
-    if (schema.oid == oid) return QuoteIdentifier(name);
+  if (const std::shared_ptr<const Catalog> listing = catalog_.FindOlderListing()) {
+    if (std::optional<std::string> name = FormatSchemaName(*listing, oid)) return name;
   }
-  return std::nullopt;
+  return FormatSchemaName(*catalog_.GetWhole(), oid);
 }
 
 std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
@@ -95,6 +117,12 @@ std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
     if (view == ListSystemViews().end()) return std::nullopt;
     return QuoteName(view->schema, view->name, catalog_.ResolveSystemView({"", view->name}) == &*view);
   }
+  const std::shared_ptr<const Catalog> listing = catalog_.FindOlderListing();
+  if (const std::optional<QualifiedName> name = listing == nullptr ? std::nullopt : FindRelationName(*listing, oid)) {
+    return QuoteName(
+        std::string(name->schema), std::string(name->name),
+        FindSystemView("", name->name) == nullptr && IsVisibleIn(*listing, catalog_, *name, MakeRelationKey));
+  }
   // By value, because the lookup may discard the part that holds them.
   const auto format_name = [this](const std::pair<std::string, std::string>& qualified_name) {
     const auto& [schema, name] = qualified_name;
@@ -102,19 +130,22 @@ std::optional<std::string> CatalogObjectResolver::FormatRelationName(Oid oid) {
   };
   if (const Sequence* sequence = catalog_.FindSequence(oid)) return format_name({sequence->schema, sequence->name});
   const std::shared_ptr<const Catalog> catalog = catalog_.GetWhole();
-  const auto key = catalog->relation_keys.find(oid);
-  if (key == catalog->relation_keys.end()) return std::nullopt;
-  const QualifiedName name = SplitRelationKey(key->second);
-  return format_name({std::string(name.schema), std::string(name.name)});
+  const std::optional<QualifiedName> name = FindRelationName(*catalog, oid);
+  if (!name) return std::nullopt;
+  return format_name({std::string(name->schema), std::string(name->name)});
 }
 
 std::optional<std::string> CatalogObjectResolver::FormatUserTypeName(TypeId type) {
   const auto oid = static_cast<Oid>(GetScalarType(type));
-  const EnumType* definition = catalog_.FindEnumType(oid);
+  const std::shared_ptr<const Catalog> listing = catalog_.FindOlderListing();
+  const bool is_listed = listing != nullptr && listing->enum_types.contains(oid);
+  const EnumType* definition = is_listed ? &listing->enum_types.at(oid) : catalog_.FindEnumType(oid);
   if (definition == nullptr) return std::nullopt;
   const std::string schema = definition->schema;
   const std::string name = definition->name;
-  const bool is_visible = !FindTypeByName(name) && catalog_.ResolveType({"", name}) == oid;
+  const bool is_visible =
+      !FindTypeByName(name) && (is_listed ? IsVisibleIn(*listing, catalog_, {schema, name}, MakeTypeKey)
+                                          : catalog_.ResolveType({"", name}) == oid);
   return QuoteName(schema, name, is_visible) + (IsArray(type) ? "[]" : "");
 }
 

@@ -27,10 +27,10 @@ Table MakeSequenceView(std::string_view key, Oid oid) {
   return {.name = std::string(name.name),
           .columns = {{"last_value", {TypeId::kInt8}}, {"log_cnt", {TypeId::kInt8}}, {"is_called", {TypeId::kBoolean}}},
           .generate_rows =
-              [oid](ExecutionContext& context) {
+              [oid](ExecutionContext& context, RowVisitor visit_row) {
                 CheckSequencePrivilege(context, oid, privilege::kSelect);
                 const engine::CounterState state = ReadSequenceState(context, oid);
-                return std::vector<Row>{{state.value, int64_t{0}, int64_t{state.is_used}}};
+                visit_row({state.value, int64_t{0}, int64_t{state.is_used}});
               },
           .oid = oid,
           .schema = std::string(name.schema),

@@ -133,6 +133,8 @@ struct ForeignKey {
   std::string comment;
 };
 
+using RowVisitor = absl::FunctionRef<void(const Row&)>;
+
 struct Table {
   std::string name;
   // Without the dropped ones.
@@ -144,7 +146,7 @@ struct Table {
   // In order of name.
   std::vector<Check> checks;
   // Set for a system view, which has no trees.
-  std::function<std::vector<Row>(ExecutionContext& context)> generate_rows;
+  std::function<void(ExecutionContext& context, RowVisitor visit_row)> generate_rows;
   // Kept when the table is renamed, truncated or rewritten.
   Oid oid = 0;
   std::string schema;

@@ -68,7 +68,7 @@ std::vector<Assignment> MakeAssignments(const Relationship& relationship, Refere
 // `values` are in the order of the referenced index.
 Error MakeViolation(const Relationship& relationship, const Row& values, bool is_removal,
                     const ExecutionContext& context) {
-  const auto& [catalog, table, key, referenced_table, index, key_positions, reading_scan, locking_scan] = relationship;
+  const auto& [parts, table, key, referenced_table, index, key_positions, reading_scan, locking_scan] = relationship;
   std::vector<std::string_view> names(values.size());
   std::vector<std::string> texts(values.size());
   for (size_t position = 0; position < values.size(); ++position) {
@@ -108,39 +108,61 @@ bool NeedsReferencedRow(const ForeignKey& key, const Row& values) {
   return key.is_match_full ? !std::ranges::all_of(values, IsNull) : std::ranges::none_of(values, IsNull);
 }
 
-void ForeignKeyEnforcer::UpdateCatalog() {
-  for (uint64_t generation = 0; (generation = context_.catalog.GetGeneration()) != generation_;
-       generation_ = generation) {
-    relationships_.clear();
-    catalog_ = context_.catalog.GetWhole();
-  }
+void ForeignKeyEnforcer::DiscardOutdatedEntries() {
+  const uint64_t generation = context_.catalog.GetGeneration();
+  if (std::exchange(generation_, generation) == generation) return;
+  relationships_.clear();
+  references_by_index_.clear();
 }
 
 std::shared_ptr<Relationship> ForeignKeyEnforcer::FindRelationship(Oid oid) {
-  UpdateCatalog();
+  DiscardOutdatedEntries();
   if (const auto entry = relationships_.find(oid); entry != relationships_.end()) return entry->second;
-  const auto table_oid = catalog_->foreign_key_tables.find(oid);
-  if (table_oid == catalog_->foreign_key_tables.end()) return nullptr;
-  const Table& table = *catalog_->FindTableByOid(table_oid->second);
-  const ForeignKey& key = *std::ranges::find(table.foreign_keys, oid, &ForeignKey::oid);
-  const Table& referenced_table = *catalog_->FindTableByOid(key.referenced_table);
-  const Index& index = referenced_table.GetIndexByOid(key.referenced_index);
-  auto relationship = std::make_shared<Relationship>(catalog_, table, key, referenced_table, index);
-  for (const size_t column : index.columns) {
-    const auto id = std::ranges::find(key.referenced_column_ids, referenced_table.columns[column].id);
-    relationship->key_positions.push_back(id - key.referenced_column_ids.begin());
+  std::shared_ptr<Relationship> relationship = LoadRelationship(oid);
+  if (relationship != nullptr) relationships_[oid] = relationship;
+  return relationship;
+}
+
+std::shared_ptr<Relationship> ForeignKeyEnforcer::LoadRelationship(Oid oid) {
+  SessionCatalog& catalog = context_.catalog;
+  for (;; context_.transaction.CheckForInterrupt()) {
+    const std::vector<std::shared_ptr<const Catalog>> candidates = catalog.ListCandidateTables(oid);
+    const auto part =
+        std::ranges::find_if(candidates, [oid](const auto& other) { return other->foreign_key_tables.contains(oid); });
+    if (part == candidates.end()) return nullptr;
+    const Table& table = *(*part)->FindTable((*part)->key);
+    const ForeignKey& key = *std::ranges::find(table.foreign_keys, oid, &ForeignKey::oid);
+    const std::shared_ptr<const Catalog> referenced_part = catalog.FindTablePart(key.referenced_table);
+    // Otherwise the two parts may be of different versions.
+    if (!(*part)->IsEquivalentTo(*catalog.GetPart(table.key))) continue;
+    if (referenced_part == nullptr) {
+      throw Error(sql_state::kDataCorrupted, R"(foreign key "{}" refers to OID {}, which is no table)", key.name,
+                  key.referenced_table);
+    }
+    const Table& referenced_table = *referenced_part->FindTableByOid(key.referenced_table);
+    const Index& index = referenced_table.GetIndexByOid(key.referenced_index);
+    auto relationship =
+        std::make_shared<Relationship>(std::array{*part, referenced_part}, table, key, referenced_table, index);
+    for (const size_t column : index.columns) {
+      const auto id = std::ranges::find(key.referenced_column_ids, referenced_table.columns[column].id);
+      relationship->key_positions.push_back(id - key.referenced_column_ids.begin());
+    }
+    return relationship;
   }
-  return relationships_[oid] = std::move(relationship);
 }
 
 std::vector<Oid> ForeignKeyEnforcer::ListReferences(Oid index_oid) {
-  UpdateCatalog();
+  DiscardOutdatedEntries();
+  if (const auto entry = references_by_index_.find(index_oid); entry != references_by_index_.end())
+    return entry->second;
   std::vector<Oid> oids;
-  for (auto entry = catalog_->index_references.lower_bound({index_oid, 0});
-       entry != catalog_->index_references.end() && entry->first == index_oid; ++entry) {
-    oids.push_back(entry->second);
+  for (const std::shared_ptr<const Catalog>& part : context_.catalog.ListCandidateTables(index_oid)) {
+    for (const auto& [referenced_index, oid] : part->index_references) {
+      if (referenced_index == index_oid) oids.push_back(oid);
+    }
   }
-  return oids;
+  std::ranges::sort(oids);
+  return references_by_index_[index_oid] = std::move(oids);
 }
 
 void ForeignKeyEnforcer::BeginStatement() {

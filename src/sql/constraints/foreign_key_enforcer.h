@@ -5,6 +5,7 @@
 // columns never waits for them.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -17,8 +18,8 @@ namespace hexad::sql {
 
 // A foreign key and its two tables.
 struct Relationship {
-  // Owns the definitions.
-  std::shared_ptr<const Catalog> catalog;
+  // Own the two tables.
+  std::array<std::shared_ptr<const Catalog>, 2> parts;
   const Table& table;
   const ForeignKey& key;
   const Table& referenced_table;
@@ -56,7 +57,8 @@ class ForeignKeyEnforcer {
   void EndTransaction() { key_lock_count_ = 0; }
 
  private:
-  void UpdateCatalog();
+  void DiscardOutdatedEntries();
+  std::shared_ptr<Relationship> LoadRelationship(Oid oid);
   // Locks the table that is read or written. Returns null if the foreign key is gone.
   std::shared_ptr<Relationship> LockRelationship(Oid oid, bool is_removal, engine::TreeLockMode mode);
   // The methods below take values in the order of the referenced index. This one also starts a new snapshot.
@@ -72,7 +74,7 @@ class ForeignKeyEnforcer {
   ExecutionContext& context_;
   // These three are of `generation_`.
   uint64_t generation_ = 0;
-  std::shared_ptr<const Catalog> catalog_;
+  absl::flat_hash_map<Oid, std::vector<Oid>> references_by_index_;
   absl::flat_hash_map<Oid, std::shared_ptr<Relationship>> relationships_;
   size_t key_lock_count_ = 0;
   std::string key_;

@@ -70,13 +70,14 @@ std::set<Oid> ListReferencedObjects(const Table& table) {
 
 void DropDependents(ExecutionContext& context, Oid oid, std::string_view description, bool is_cascade) {
   DropMatchingViews(
-      context, [oid](const Table& view) { return ListReferencedObjects(view).contains(oid); }, description, is_cascade);
+      context, oid, [oid](const Table& view) { return ListReferencedObjects(view).contains(oid); }, description,
+      is_cascade);
   const auto is_dependent = [&](const Table& table) {
     if (!ListReferencedObjects(table).contains(oid)) return false;
     if (!is_cascade) ThrowDependentsExist(description, fmt::format("Table {}", table.name));
     return true;
   };
-  for (const Table& table : LockMatchingTables(context, is_dependent)) {
+  for (const Table& table : LockMatchingTables(context, oid, is_dependent)) {
     context.SendNotice(sql_state::kSuccessfulCompletion, fmt::format("drop cascades to parts of table {}", table.name));
     // Dropping an earlier table's column may have changed this one.
     TableChange change(context, LockExistingTable(context, {table.schema, table.name}));

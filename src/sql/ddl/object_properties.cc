@@ -190,9 +190,10 @@ void ExecuteSetSchema(Binder& binder, const PgQuery__AlterObjectSchemaStmt& stat
        FindRelationKind(context, name) == RelationKind::kSequence)) {
     std::optional<Sequence> sequence = LockSequence(context, name);
     if (!sequence) return ReportMissingRelation(context, name, statement.missing_ok != 0);
-    RejectFeatureIf(
-        !LockMatchingTables(context, [&](const Table& table) { return OwnsSequence(table, sequence->oid); }).empty(),
-        "moving a column's sequence to another schema");
+    RejectFeatureIf(!LockMatchingTables(context, sequence->oid,
+                                        [&](const Table& table) { return OwnsSequence(table, sequence->oid); })
+                         .empty(),
+                    "moving a column's sequence to another schema");
     if (is_moved(*sequence)) MoveSequence(context, *sequence, statement.newschema, sequence->name);
     return;
   }

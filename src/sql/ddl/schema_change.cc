@@ -51,14 +51,10 @@ std::optional<Table> LockRelation(ExecutionContext& context, QualifiedName name,
   });
 }
 
-bool HasObjectWithOid(const Catalog& catalog, Oid oid) {
-  const auto has_check = [oid](const auto& entry) {
-    return std::ranges::count(entry.second.checks, oid, &Check::oid) > 0;
-  };
-  return catalog.relation_keys.contains(oid) || catalog.foreign_key_tables.contains(oid) ||
-         catalog.sequences.contains(oid) || catalog.enum_types.contains(oid) ||
-         std::ranges::any_of(catalog.schemas, [oid](const auto& entry) { return entry.second.oid == oid; }) ||
-         std::ranges::any_of(catalog.tables, has_check);
+// Whether a table or an index has `oid`.
+bool HasRelationWithOid(SessionCatalog& catalog, Oid oid) {
+  return std::ranges::any_of(catalog.ListCandidateTables(oid),
+                             [oid](const auto& part) { return part->relation_keys.contains(oid); });
 }
 
 }  // namespace
@@ -99,7 +95,12 @@ std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName i
     if (!part->index_tables.contains(part->key))
       throw Error(sql_state::kWrongObjectType, R"("{}" is not an index)", index_name.name);
     // An index's entry does not name its table.
-    return CopyPermittedTable(context, context.catalog.GetWhole()->FindTableOfIndex(part->key), privilege::kOwnership);
+    for (const std::shared_ptr<const Catalog>& candidate :
+         context.catalog.ListCandidateTables(MakeNameTerm(part->key))) {
+      if (const Table* table = candidate->FindTableOfIndex(part->key))
+        return CopyPermittedTable(context, table, privilege::kOwnership);
+    }
+    return std::nullopt;
   });
 }
 
@@ -110,20 +111,28 @@ Table LockExistingTable(ExecutionContext& context, QualifiedName name, TreeLockM
   throw MakeUndefinedRelationError(name);
 }
 
+std::vector<Table> LockMatchingTables(ExecutionContext& context, Oid referenced_oid,
+                                      absl::FunctionRef<bool(const Table&)> predicate) {
+  std::vector<Table> tables;
+  for (const std::shared_ptr<const Catalog>& candidate_part : context.catalog.ListCandidateTables(referenced_oid)) {
+    const Table& candidate = *candidate_part->FindTable(candidate_part->key);
+    if (!predicate(candidate)) continue;
+    std::optional<Table> table = LockFoundTable(context, TreeLockMode::kExclusive, [&] {
+      const std::shared_ptr<const Catalog> part = context.catalog.FindTablePart(candidate.oid);
+      return part == nullptr ? std::nullopt : CopyTable(part->FindTable(part->key));
+    });
+    if (table && predicate(*table)) tables.push_back(std::move(*table));
+  }
+  return tables;
+}
+
 std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate) {
   std::vector<Table> tables;
   const std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
   for (const auto& [key, candidate] : catalog->tables) {
-    context.transaction.CheckForInterrupt();
     if (!predicate(candidate)) continue;
-    std::optional<Table> table =
-        LockFoundTable(context, TreeLockMode::kExclusive, [&, oid = candidate.oid, &old_key = key] {
-          const Table* current = context.catalog.GetPart(old_key)->FindTable(old_key);
-          if (current != nullptr && current->oid == oid) return CopyTable(current);
-          // It has been renamed or dropped.
-          return CopyTable(context.catalog.GetWhole()->FindTableByOid(oid));
-        });
-    if (table && predicate(*table)) tables.push_back(std::move(*table));
+    const auto is_match = [&](const Table& table) { return table.oid == candidate.oid && predicate(table); };
+    std::ranges::move(LockMatchingTables(context, candidate.oid, is_match), std::back_inserter(tables));
   }
   return tables;
 }
@@ -144,7 +153,7 @@ void StoreTable(ExecutionContext& context, const Table& table) {
     };
     context.catalog.LockObject(oid, TreeLockMode::kRead);
     // A regclass constant may also name a table or an index.
-    if (!exists() && !context.catalog.GetWhole()->relation_keys.contains(oid) && oid != table.oid) {
+    if (!exists() && oid != table.oid && !HasRelationWithOid(context.catalog, oid)) {
       throw Error(sql_state::kUndefinedObject, R"(table "{}" refers to the object with OID {}, which does not exist)",
                   table.name, oid);
     }
@@ -182,7 +191,7 @@ Oid GenerateOid(ExecutionContext& context) {
     const Oid oid = MakeOid(unique_id);
     // Row keys use unique ids too, and OIDs repeat after about 2^29 of those.
     const bool has_wrapped = oid != kFirstUserOid + 2 * unique_id;
-    const auto is_taken = [&] { return has_wrapped && HasObjectWithOid(*context.catalog.GetWhole(), oid); };
+    const auto is_taken = [&] { return has_wrapped && !context.catalog.ListCandidates(oid).empty(); };
     if (is_taken()) continue;
     // Waits for a transaction that has generated the same OID, and has not yet committed its object.
     context.catalog.LockObject(oid, TreeLockMode::kWriteExclusive);

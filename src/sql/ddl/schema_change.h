@@ -35,8 +35,11 @@ std::optional<Table> LockTableOfIndex(ExecutionContext& context, QualifiedName i
 Table LockExistingTable(ExecutionContext& context, QualifiedName name,
                         engine::TreeLockMode mode = engine::TreeLockMode::kExclusive,
                         Privileges privileges = privilege::kOwnership);
-// Locks exclusively, and returns, the tables that satisfy `predicate`. Reads the whole catalog, and checks no
-// privilege.
+// Locks exclusively, and returns, the tables that refer to `referenced_oid` and satisfy `predicate`, which must imply
+// that reference. Checks no privilege.
+std::vector<Table> LockMatchingTables(ExecutionContext& context, Oid referenced_oid,
+                                      absl::FunctionRef<bool(const Table&)> predicate);
+// The same, for any reference. Reads the whole catalog.
 std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate);
 // Throws 3F000 or 42P01, or with `may_be_missing` sends a notice.
 void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool may_be_missing);

@@ -53,15 +53,21 @@ void EraseSchema(ExecutionContext& context, std::string_view name,
 }
 
 SchemaContents ListSchemaContents(ExecutionContext& context, std::string_view name) {
-  const auto list_names = [name](const auto& objects) {
-    std::vector<std::string> names;
-    for (const auto& [key, object] : objects) {
-      if (object.schema == name) names.push_back(object.name);
-    }
-    return names;
+  SchemaContents contents;
+  const auto add_name = [name](const auto* object, std::vector<std::string>& names) {
+    if (object != nullptr && object->schema == name) names.push_back(object->name);
   };
-  const std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
-  return {list_names(catalog->tables), list_names(catalog->sequences), list_names(catalog->enum_types)};
+  for (const Oid oid : context.catalog.ListCandidates(MakeNameTerm(MakeSchemaKey(name)))) {
+    context.transaction.CheckForInterrupt();
+    if (const std::shared_ptr<const Catalog> part = context.catalog.FindTablePart(oid)) {
+      add_name(part->FindTable(part->key), contents.tables);
+    } else {
+      add_name(context.catalog.FindSequence(oid), contents.sequences);
+      add_name(context.catalog.FindEnumType(oid), contents.types);
+    }
+  }
+  std::ranges::sort(contents.tables);
+  return contents;
 }
 
 void ExecuteCreateSchema(Binder& binder, const PgQuery__CreateSchemaStmt& statement) {

@@ -119,8 +119,8 @@ void DefineSequence(Binder& binder, const SequenceOptions& options, std::optiona
 
 // Removes the sequence from the column that owns it, if any. For an identity column's, throws `sql_state`.
 void DisownSequence(ExecutionContext& context, const Sequence& sequence, const char* sql_state) {
-  for (Table& table :
-       LockMatchingTables(context, [&](const Table& owner) { return OwnsSequence(owner, sequence.oid); })) {
+  for (Table& table : LockMatchingTables(context, sequence.oid,
+                                         [&](const Table& owner) { return OwnsSequence(owner, sequence.oid); })) {
     for (Column& column : table.columns) {
       if (column.identity != Identity::kNone && column.owned_sequences.front() == sequence.oid) {
         throw Error(sql_state, R"(sequence "{}" belongs to identity column "{}" of table "{}")", sequence.name,

@@ -12,7 +12,7 @@
 namespace hexad::sql {
 namespace {
 
-// Until a database has had a view, a change of a table need not read the whole catalog.
+// Until a database has had a view, a change of a table need not look for one.
 bool MayHaveViews(ExecutionContext& context) { return !context.catalog.GetPart(kViewMarkerKey)->stored_entry.empty(); }
 
 bool DependsOnRelation(const Table& view, Oid oid) {
@@ -43,29 +43,29 @@ void ReplaceDefinition(Table& view, Table replacement) {
 
 bool HasDependentView(ExecutionContext& context, const Table& table, ReferencePredicate predicate) {
   if (!MayHaveViews(context)) return false;
-  const std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
-  return std::ranges::any_of(catalog->tables, [&](const auto& entry) {
-    return entry.second.IsView() && entry.second.view->HasRelation(table.oid, predicate);
+  return std::ranges::any_of(context.catalog.ListCandidateTables(table.oid), [&](const auto& part) {
+    const Table& other = *part->FindTable(part->key);
+    return other.IsView() && other.view->HasRelation(table.oid, predicate);
   });
 }
 
 void DropDependentViews(ExecutionContext& context, const Table& table, ReferencePredicate predicate,
                         std::string_view description, bool is_cascade) {
   DropMatchingViews(
-      context, [&](const Table& view) { return view.view->HasRelation(table.oid, predicate); }, description,
+      context, table.oid, [&](const Table& view) { return view.view->HasRelation(table.oid, predicate); }, description,
       is_cascade);
 }
 
 void DropViewsOfRelation(ExecutionContext& context, const Table& table, bool is_cascade) {
   DropMatchingViews(
-      context, [&table](const Table& view) { return DependsOnRelation(view, table.oid); },
+      context, table.oid, [&table](const Table& view) { return DependsOnRelation(view, table.oid); },
       fmt::format("{} {}", table.GetKindName(), table.name), is_cascade);
 }
 
-void DropMatchingViews(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate,
+void DropMatchingViews(ExecutionContext& context, Oid referenced_oid, absl::FunctionRef<bool(const Table&)> predicate,
                        std::string_view description, bool is_cascade) {
   if (!MayHaveViews(context)) return;
-  std::vector<Table> views = LockMatchingTables(context, [&](const Table& table) {
+  std::vector<Table> views = LockMatchingTables(context, referenced_oid, [&](const Table& table) {
     if (!table.IsView() || !predicate(table)) return false;
     if (!is_cascade) ThrowDependentsExist(description, fmt::format("View {}", table.name));
     return true;
@@ -76,10 +76,13 @@ void DropMatchingViews(ExecutionContext& context, absl::FunctionRef<bool(const T
       DropTrees(context.transaction, view);
       context.catalog.EraseEntry(view.key);
     }
-    views = LockMatchingTables(context, [&views](const Table& table) {
-      return table.IsView() &&
-             std::ranges::any_of(views, [&table](const Table& view) { return DependsOnRelation(table, view.oid); });
-    });
+    for (const Table& view : std::exchange(views, {})) {
+      const auto is_new_dependent = [&](const Table& table) {
+        return table.IsView() && DependsOnRelation(table, view.oid) &&
+               std::ranges::count(views, table.oid, &Table::oid) == 0;
+      };
+      std::ranges::move(LockMatchingTables(context, view.oid, is_new_dependent), std::back_inserter(views));
+    }
   }
 }
 

@@ -15,8 +15,8 @@ void DropDependentViews(ExecutionContext& context, const Table& table, Reference
                         std::string_view description, bool is_cascade);
 // The same for all views that read or name a relation which has been dropped.
 void DropViewsOfRelation(ExecutionContext& context, const Table& table, bool is_cascade);
-// The same for all views that satisfy `predicate`.
-void DropMatchingViews(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate,
+// The same for all views that refer to `referenced_oid` and satisfy `predicate`.
+void DropMatchingViews(ExecutionContext& context, Oid referenced_oid, absl::FunctionRef<bool(const Table&)> predicate,
                        std::string_view description, bool is_cascade);
 
 }  // namespace hexad::sql

@@ -126,10 +126,10 @@ const Source* FindPreservedSource(std::span<const Source> sources, Slot slot) {
 }
 
 // A value that is NULL only in a row that an outer join has added.
-std::optional<Expression> FindRowMarker(const ScopeEntry& entry, const Scope& level) {
+std::optional<Expression> FindRowMarker(const ScopeEntry& entry, const Scope& level, const SessionCatalog& catalog) {
   if (!entry.values.empty()) return std::nullopt;
   for (size_t index = 0; entry.source != nullptr && index < entry.source->columns.size(); ++index) {
-    if (entry.source->columns[index].is_not_null) return entry.GetValue(index);
+    if (catalog.IsNeverNull(*entry.source, entry.source->columns[index])) return entry.GetValue(index);
   }
   const Source* source = level.query == nullptr ? nullptr : FindPreservedSource(level.query->sources, entry.first_slot);
   // The row of a function with one column is a scalar.
@@ -323,7 +323,7 @@ std::optional<Expression> Binder::BindRowAsJson(const ast::Node& node) {
   Scope* const level = name.empty() ? nullptr : FindLevelOfTable(scope_, name);
   if (level == nullptr || (!IsStar(node) && FindColumn("", name))) return std::nullopt;
   const ScopeEntry& entry = *level->FindEntry(name);
-  std::optional<Expression> marker = FindRowMarker(entry, *level);
+  std::optional<Expression> marker = FindRowMarker(entry, *level, context_.catalog);
   if (!marker) return std::nullopt;
   CountNodes(2 * entry.table->columns.size());
   std::vector<Expression> operands = MakeList(ImportValue(std::move(*marker), *level, *scope_));

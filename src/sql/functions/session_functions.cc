@@ -96,7 +96,7 @@ Value WaitForLsn(const Arguments& arguments) {
     SleepUntil(check_time);
     context.transaction.CheckForInterruptAfterWait();
   }
-  context.transaction.AdvanceSnapshot(lsn);
+  context.catalog.AdvanceSnapshot(lsn);
   return ConvertBoolean(true);
 }
 

@@ -22,6 +22,11 @@ Privileges GetPrivileges(const std::set<std::string, std::less<>>& roles, std::s
   return privileges;
 }
 
+[[noreturn]] void ThrowDroppedSinceSnapshot(std::string_view name) {
+  throw Error(sql_state::kSerializationFailure,
+              R"(could not serialize access: relation "{}" and its privileges were dropped after the snapshot)", name);
+}
+
 }  // namespace
 
 std::set<std::string, std::less<>> ListInheritedRoles(const RoleMembers& roles, std::string_view role) {
@@ -40,12 +45,12 @@ std::set<std::string, std::less<>> ListInheritedRoles(const RoleMembers& roles, 
 }
 
 void Authorizer::UpdateRoles() {
-  const uint64_t generation = context_.catalog.GetGeneration();
+  const uint64_t generation = context_.catalog.GetPrivilegeGeneration();
   if (generation == catalog_generation_ && current_role_ == GetCurrentRole()) return;
   // After SET ROLE the membership may have been revoked, or the name given to another role.
   const std::string& role = context_.settings.GetValues().role;
   const std::string principal = role.empty() || MaySetRole(role) ? GetCurrentPrincipal() : std::string(kPublicRole);
-  inherited_roles_ = ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, principal);
+  inherited_roles_ = ListInheritedRoles(GetRolesPart()->roles, principal);
   catalog_generation_ = generation;
   current_role_ = GetCurrentRole();
   ++version_;
@@ -56,18 +61,44 @@ uint64_t Authorizer::GetVersion() {
   return version_;
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): UpdateRoles may free the originals.
-bool Authorizer::HasAnyPrivilege(std::string owner, AccessList access, Privileges privileges) {
+std::shared_ptr<const Catalog> Authorizer::GetRolesPart() {
+  context_.catalog.GetPrivilegeGeneration();
+  return context_.catalog.GetPrivilegePart(kRolesKey);
+}
+
+Authorizer::Protection Authorizer::GetProtection(const Table& table) {
+  Protection protection = CopyProtection(table);
+  const Oid oid = table.oid;
   UpdateRoles();
-  return (GetPrivileges(inherited_roles_, owner, access) & privileges) != 0;
+  if (!context_.catalog.HasNewerPrivileges()) return protection;
+  std::shared_ptr<const Catalog> catalog =
+      context_.catalog.GetPrivilegePart(MakeRelationKey({protection.schema, protection.name}));
+  if (catalog->FindTableByOid(oid) == nullptr) catalog = context_.catalog.GetWholeForPrivileges();
+  if (const Table* newest = catalog->FindTableByOid(oid)) return CopyProtection(*newest);
+  ThrowDroppedSinceSnapshot(protection.name);
+}
+
+Authorizer::Protection Authorizer::GetProtection(const Sequence& sequence) {
+  Protection protection = CopyProtection(sequence);
+  const Oid oid = sequence.oid;
+  UpdateRoles();
+  if (!context_.catalog.HasNewerPrivileges()) return protection;
+  const std::shared_ptr<const Catalog> part = context_.catalog.GetPrivilegePart(MakeObjectKey(oid));
+  // A dropped sequence grants nothing.
+  return part->sequences.contains(oid) ? CopyProtection(part->sequences.at(oid))
+                                       : Protection{.schema = protection.schema, .name = protection.name};
+}
+
+bool Authorizer::HasAnyPrivilege(const Protection& protection, Privileges privileges) const {
+  return (GetPrivileges(inherited_roles_, protection.owner, protection.access) & privileges) != 0;
 }
 
 bool Authorizer::HasPrivilege(const Table& table, Privileges privileges) {
-  return !IsRestricted() || HasAnyPrivilege(table.owner, table.access, privileges);
+  return !IsRestricted() || HasAnyPrivilege(GetProtection(table), privileges);
 }
 
 bool Authorizer::HasPrivilege(const Sequence& sequence, Privileges privileges) {
-  return !IsRestricted() || HasAnyPrivilege(sequence.owner, sequence.access, privileges);
+  return !IsRestricted() || HasAnyPrivilege(GetProtection(sequence), privileges);
 }
 
 bool Authorizer::MayShowValues(const Table& table) const {
@@ -75,32 +106,38 @@ bool Authorizer::MayShowValues(const Table& table) const {
                              (GetPrivileges(inherited_roles_, table.owner, table.access) & privilege::kSelect) != 0);
 }
 
-template <typename Object>
-void Authorizer::CheckObject(std::string_view kind, const Object& object, const AccessList& access,
-                             Privileges privileges) {
-  if (!IsRestricted()) return;
-  const std::string schema = object.schema;
-  const std::string name = object.name;
-  const bool has_privilege = HasAnyPrivilege(object.owner, access, privileges);
-  CheckSchemaPrivilege(schema, privilege::kUsage);
-  if (!has_privilege) Refuse(FormatRefusal(kind, name, privileges));
+void Authorizer::CheckObject(std::string_view kind, const Protection& protection, Privileges privileges) {
+  const bool has_privilege = HasAnyPrivilege(protection, privileges);
+  CheckSchemaPrivilege(protection.schema, privilege::kUsage);
+  if (!has_privilege) Refuse(FormatRefusal(kind, protection.name, privileges));
 }
 
 void Authorizer::CheckPrivilege(const Table& table, Privileges privileges) {
-  CheckObject(table.GetKindName(), table, table.access, privileges);
+  const std::string_view kind = table.GetKindName();
+  if (IsRestricted()) CheckObject(kind, GetProtection(table), privileges);
 }
 
 void Authorizer::CheckPrivilege(const Sequence& sequence, Privileges privileges) {
-  CheckObject("sequence", sequence, sequence.access, privileges);
+  if (IsRestricted()) CheckObject("sequence", GetProtection(sequence), privileges);
 }
 
-void Authorizer::CheckOwnership(const EnumType& type) { CheckObject("type", type, {}, privilege::kOwnership); }
+void Authorizer::CheckOwnership(const EnumType& type) {
+  if (!IsRestricted()) return;
+  const Protection protection{type.schema, type.name, type.owner};
+  UpdateRoles();
+  CheckObject("type", protection, privilege::kOwnership);
+}
 
 void Authorizer::CheckSchemaPrivilege(std::string_view schema_name, Privileges privileges) {
   if (!IsRestricted()) return;
-  const Schema* const schema = context_.catalog.FindSchema(schema_name);
-  if (schema == nullptr || !HasAnyPrivilege(schema->owner, schema->access, privileges))
-    Refuse(FormatRefusal("schema", schema_name, privileges));
+  const std::string name(schema_name);
+  UpdateRoles();
+  const std::shared_ptr<const Catalog> part = context_.catalog.GetPrivilegePart(MakeSchemaKey(name));
+  const auto schema = part->schemas.find(name);
+  if (schema == part->schemas.end() ||
+      (GetPrivileges(inherited_roles_, schema->second.owner, schema->second.access) & privileges) == 0) {
+    Refuse(FormatRefusal("schema", name, privileges));
+  }
 }
 
 void Authorizer::CheckNameLookup(const std::string& schema_name) {
@@ -124,8 +161,10 @@ void Authorizer::CheckRequirements(std::span<const PrivilegeRequirement> require
 }
 
 void Authorizer::CheckViewOwnerMayRead(const std::string& view_owner, const Table& table) {
-  const std::shared_ptr<const Catalog> part = context_.catalog.GetPart(kRolesKey);
-  if ((GetPrivileges(ListInheritedRoles(part->roles, view_owner), table.owner, table.access) & privilege::kSelect) != 0)
+  const Protection protection = GetProtection(table);
+  const std::shared_ptr<const Catalog> part = GetRolesPart();
+  if ((GetPrivileges(ListInheritedRoles(part->roles, view_owner), protection.owner, protection.access) &
+       privilege::kSelect) != 0)
     return;
   // A member of a role can give it a view, so the role gains nothing from an unrestricted user of the same name.
   const std::string name(GetPrincipalName(view_owner));
@@ -138,7 +177,7 @@ void Authorizer::CheckNewOwner(std::string_view owner, std::string_view schema_n
   if (!IsRestricted()) return;
   UpdateRoles();
   if (!inherited_roles_.contains(owner)) Refuse(fmt::format(R"(must be member of role "{}")", GetPrincipalName(owner)));
-  const auto roles = ListInheritedRoles(context_.catalog.GetPart(kRolesKey)->roles, owner);
+  const auto roles = ListInheritedRoles(GetRolesPart()->roles, owner);
   const Schema* const schema = context_.catalog.FindSchema(schema_name);
   if (schema == nullptr || (GetPrivileges(roles, schema->owner, schema->access) & privilege::kCreate) == 0)
     Refuse(FormatRefusal("schema", schema_name, privilege::kCreate));
@@ -159,7 +198,7 @@ std::optional<UserIdentity> Authorizer::FindUser(const std::string& name) const 
 }
 
 std::optional<std::string> Authorizer::FindPrincipal(const std::string& name) {
-  if (context_.catalog.GetPart(kRolesKey)->roles.contains(name)) return name;
+  if (GetRolesPart()->roles.contains(name)) return name;
   const std::optional<UserIdentity> user = FindUser(name);
   return user ? std::optional(MakePrincipal(name, user->principal_id)) : std::nullopt;
 }
@@ -173,8 +212,8 @@ bool Authorizer::MaySetRole(const std::string& role) {
   const SessionOptions& options = context_.session_options;
   if (!options.is_restricted_user) return true;
   const std::string user = ResolvePrincipal(options.user);
-  const RoleMembers& roles = context_.catalog.GetPart(kRolesKey)->roles;
-  return roles.contains(role) && ListInheritedRoles(roles, user).contains(role);
+  const std::shared_ptr<const Catalog> part = GetRolesPart();
+  return part->roles.contains(role) && ListInheritedRoles(part->roles, user).contains(role);
 }
 
 void Authorizer::CheckRoleChange(const std::string& role) {

@@ -73,15 +73,30 @@ class Authorizer {
   [[noreturn]] void Refuse(std::string_view message) const;
 
  private:
+  // What decides the privileges on an object. A copy, since a later lookup may free the original.
+  struct Protection {
+    std::string schema;
+    std::string name;
+    std::string owner;
+    AccessList access;
+  };
+
+  template <typename Object>
+  static Protection CopyProtection(const Object& object) {
+    return {object.schema, object.name, object.owner, object.access};
+  }
+  // These two update the roles, and use the newest definition that the server has.
+  Protection GetProtection(const Table& table);
+  Protection GetProtection(const Sequence& sequence);
+  std::shared_ptr<const Catalog> GetRolesPart();
   std::optional<std::string> FindPrincipal(const std::string& name);
   [[nodiscard]] std::optional<UserIdentity> FindUser(const std::string& name) const;
   bool MaySetRole(const std::string& role);
   void UpdateRoles();
   void CheckViewOwnerMayRead(const std::string& view_owner, const Table& table);
-  // The arguments are copies, since they may come from the catalog.
-  bool HasAnyPrivilege(std::string owner, AccessList access, Privileges privileges);
-  template <typename Object>
-  void CheckObject(std::string_view kind, const Object& object, const AccessList& access, Privileges privileges);
+  // These two follow UpdateRoles.
+  [[nodiscard]] bool HasAnyPrivilege(const Protection& protection, Privileges privileges) const;
+  void CheckObject(std::string_view kind, const Protection& protection, Privileges privileges);
 
   ExecutionContext& context_;
   // `inherited_roles_` was derived from these two.

@@ -39,7 +39,7 @@ struct SharedState {
   // Separate, so that a large statement leaves `work_memory_quota` to sorts, including its own.
   engine::MemoryQuota unnamed_statement_quota{options.total_work_memory_bytes,
                                               "the limit for unnamed statements, total_work_memory,"};
-  CatalogCache catalog_cache;
+  CatalogCache catalog_cache{work_memory_quota};
   PlanPools plan_pools;
   SessionRegistry sessions{environment.DrawRandom()};
   WorkerPool workers{environment, options.worker_thread_count};
@@ -278,7 +278,9 @@ class SqlSession final : public Session {
   engine::OutputBarrier TakeOutputBarrier() override { return transaction_->TakeOutputBarrier(); }
   [[nodiscard]] engine::OutputBarrier GetObservations() const override { return transaction_->GetObservations(); }
   void DiscardObservations(const engine::OutputBarrier& retained) override {
-    if (!block_.HasEngineTransaction()) transaction_->DiscardObservations(retained);
+    if (block_.HasEngineTransaction()) return;
+    transaction_->DiscardObservations(retained);
+    catalog_.OnObservationsDiscarded();
   }
   [[nodiscard]] std::optional<Lsn> FindBareRowLsn(const PreparedStatement& statement) const override {
     if (!HasBareRows(*static_cast<const SessionStatement&>(statement).plan)) return std::nullopt;

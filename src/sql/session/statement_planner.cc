@@ -1,5 +1,6 @@
 #include "sql/session/statement_planner.h"
 
+#include <algorithm>
 #include <set>
 
 #include "absl/cleanup/cleanup.h"
@@ -21,6 +22,14 @@ std::set<Oid> ListTableOids(const Plan& plan) {
 
 bool HaveSameTables(const Plan& left, const Plan& right) {
   return left.table == right.table && ListTableOids(left) == ListTableOids(right);
+}
+
+// A read lock does not keep a table from getting an index.
+bool HasOnlyDefinitionsOf(const Plan& plan, const Plan& description) {
+  return std::ranges::all_of(plan.table_uses, [&description](const TableUse& use) {
+    return std::ranges::any_of(description.table_uses,
+                               [&use](const TableUse& other) { return use.catalog->IsEquivalentTo(*other.catalog); });
+  });
 }
 
 }  // namespace
@@ -132,6 +141,7 @@ PlanLease StatementPlanner::TryAddPlan(const SessionStatement& statement) {
   if (!HaveSameTables(*plan, *shared.description)) {
     throw Error(sql_state::kInternalError, "a current {} statement was planned for another table", plan->tag);
   }
+  if (!HasOnlyDefinitionsOf(*plan, *shared.description)) return {};
   if (statement.group->idle_plans.empty() && NeedsSparePlan(*statement.group)) {
     statement.group->idle_plans.push_back(std::move(plan));
     return {};

@@ -18,6 +18,33 @@ bool IsLikelyToRecur(const SessionStatement& statement) {
   return !statement.name.empty() || statement.syntax->GetQueryText().find("$1") != std::string_view::npos;
 }
 
+constexpr std::string_view kRevalidationRoutine = "RevalidateCachedQuery";
+
+// What a plan must not use at a REPEATABLE READ snapshot.
+struct PlanRestrictions {
+  // For ExecutionContext::max_usable_index_count. Any value below SIZE_MAX also keeps the plan from being shared.
+  size_t index_count = SIZE_MAX;
+  std::vector<std::pair<Oid, uint32_t>> nullable_columns;
+
+  bool operator==(const PlanRestrictions&) const = default;
+};
+
+PlanRestrictions ListRestrictions(const Plan& plan, SessionCatalog& catalog) {
+  PlanRestrictions restrictions;
+  const auto add_table = [&](const Table& table) {
+    if (table.IsView()) return;
+    const SnapshotCoverage coverage = catalog.GetSnapshotCoverage(table);
+    if (coverage.index_count == table.indexes.size() && coverage.nullable_column_ids.empty()) return;
+    const bool has_all_indexes = coverage.index_count == table.indexes.size();
+    restrictions.index_count =
+        std::min(restrictions.index_count, has_all_indexes ? SIZE_MAX - 1 : coverage.index_count);
+    for (const uint32_t id : coverage.nullable_column_ids) restrictions.nullable_columns.emplace_back(table.oid, id);
+  };
+  if (plan.table != nullptr) add_table(*plan.table);
+  for (const TableUse& use : plan.table_uses) add_table(*use.table);
+  return restrictions;
+}
+
 void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {
   statement.plan = std::move(result.plan);
   statement.group = std::move(result.group);
@@ -29,6 +56,7 @@ void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {
 
 void StatementPreparer::PlanNewStatement(SessionStatement& statement, std::span<const TypeId> declared_types) {
   if (statement.syntax->GetRoot().node_case != HEXAD_AST_KIND(TRANSACTION_STMT)) block_.CheckNotFailed();
+  ReleasePlanningSnapshot();
   std::shared_ptr<const Catalog> catalog;
   if (IsDataStatement(*statement.syntax)) {
     catalog = BeginPlanning(*statement.syntax);
@@ -45,6 +73,8 @@ void StatementPreparer::PlanNewStatement(SessionStatement& statement, std::span<
   statement.has_catalog_parameters = std::ranges::any_of(statement.parameter_types, NeedsResolver);
   statement.returns_rows = statement.plan->returns_rows;
   statement.catalog_lsn = context_.transaction.GetObservedCatalogLsn();
+  if (statement.returns_rows && statement.plan->UsesTables() && context_.transaction.RetainSnapshot())
+    last_planned_statement_ = &statement;
 }
 
 void StatementPreparer::BeginCatalogRead() {
@@ -109,7 +139,7 @@ void StatementPreparer::ReplacePlan(SessionStatement& statement, StatementPlanne
   };
   if (!std::ranges::equal(plan->result_columns, statement.result_columns, is_same)) {
     Error error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
-    error.routine_name = "RevalidateCachedQuery";
+    error.routine_name = kRevalidationRoutine;
     throw std::move(error);
   }
   if (const size_t byte_count = statement.memory_share.GetBytes(); byte_count > 0) {
@@ -168,8 +198,22 @@ bool StatementPreparer::TryLockPlannedTable(SessionStatement& statement) {
   return !plan.is_temporary && context_.catalog.IsCurrent(statement.catalog_stamp);
 }
 
-void StatementPreparer::BeginDataStatement(SessionStatement& statement) {
+// On a replica no lock keeps a table's columns between planning and the first execution. The client has been sent the
+// old ones, so the statement then runs at the snapshot of its planning.
+void StatementPreparer::BeginAfterPlanningOnReplica(SessionStatement& statement) {
+  if (&statement != last_planned_statement_) ReleasePlanningSnapshot();
+  try {
+    return BeginUncheckedStatement(statement);
+  } catch (const Error& error) {
+    if (error.routine_name != kRevalidationRoutine || !context_.transaction.ReturnToRetainedSnapshot()) throw;
+  }
+  RecordProbe("sql.planning_snapshot_used");
   BeginUncheckedStatement(statement);
+}
+
+void StatementPreparer::BeginDataStatement(SessionStatement& statement) {
+  last_planned_statement_ == nullptr ? BeginUncheckedStatement(statement) : BeginAfterPlanningOnReplica(statement);
+  context_.catalog.SetStatementUsesTables(statement.plan->UsesTables());
   if (!context_.authorizer.IsRestricted()) return;
   if (const uint64_t version = context_.authorizer.GetVersion(); version != statement.authorized_version) {
     context_.authorizer.CheckRequirements(statement.plan->requirements);
@@ -193,7 +237,7 @@ void StatementPreparer::BeginUncheckedStatement(SessionStatement& statement) {
     // A view has taken the table's name.
     if (statement.plan->table == nullptr) return BeginUncheckedStatement(statement);
   }
-  if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+  if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidDefinitionsNewerThanSnapshot(statement);
   // Not at Parse, whose reply would then wait for a commit that may never become durable.
   if (statement.plan->statement_class != StatementClass::kRead) {
     context_.transaction.ObserveExclusiveHolders(statement.plan->table->primary_key.tree);
@@ -217,7 +261,7 @@ void StatementPreparer::LockUsedTablesAndUpdatePlan(SessionStatement& statement)
     PlanStatementAgain(statement, nullptr);
   }
   if (statement.plan->table_uses.empty()) return;
-  if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidIndexesNewerThanSnapshot(statement);
+  if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidDefinitionsNewerThanSnapshot(statement);
   for (const TableUse& use : statement.plan->table_uses) {
     if (use.locks_rows) context_.transaction.ObserveExclusiveHolders(use.table->primary_key.tree);
   }
@@ -255,23 +299,24 @@ void StatementPreparer::LockTableAndUpdatePlan(SessionStatement& statement) {
   }
 }
 
-// A write still maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
-void StatementPreparer::AvoidIndexesNewerThanSnapshot(SessionStatement& statement) {
-  size_t index_count = SIZE_MAX;
-  bool has_newer_index = false;
-  const auto add_table = [&](const Table& table) {
-    if (table.IsView()) return;
-    const size_t usable_count = context_.catalog.CountIndexesInSnapshot(table);
-    has_newer_index |= usable_count < table.indexes.size();
-    index_count = std::min(index_count, usable_count);
-  };
-  if (statement.plan->table != nullptr) add_table(*statement.plan->table);
-  for (const TableUse& use : statement.plan->table_uses) add_table(*use.table);
-  if (!has_newer_index) return;
-  context_.max_usable_index_count = index_count;
-  const absl::Cleanup allow_all_indexes = [this] { context_.max_usable_index_count = SIZE_MAX; };
-  PlanStatementAgain(statement, std::shared_ptr(statement.plan->catalog));
-  statement.plan->is_temporary = true;
+// Plans again without the indexes and the NOT NULL constraints that are newer than the snapshot. A write still
+// maintains them: a row that it may change is the same as at the snapshot, and so are its entries.
+void StatementPreparer::AvoidDefinitionsNewerThanSnapshot(SessionStatement& statement) {
+  // A join resolves its tables again, so the next pass checks what that has found.
+  for (PlanRestrictions applied_restrictions;;) {
+    PlanRestrictions restrictions = ListRestrictions(*statement.plan, context_.catalog);
+    if (restrictions.index_count == SIZE_MAX || restrictions == applied_restrictions) return;
+    context_.transaction.CheckForInterruptAfterWait();
+    context_.max_usable_index_count = restrictions.index_count;
+    context_.catalog.SetNullableColumns(restrictions.nullable_columns);
+    const absl::Cleanup remove_restrictions = [this] {
+      context_.max_usable_index_count = SIZE_MAX;
+      context_.catalog.SetNullableColumns({});
+    };
+    PlanStatementAgain(statement, std::shared_ptr(statement.plan->catalog));
+    statement.plan->is_temporary = true;
+    applied_restrictions = std::move(restrictions);
+  }
 }
 
 }  // namespace hexad::sql

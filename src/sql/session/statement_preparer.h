@@ -37,6 +37,7 @@ class StatementPreparer {
     if (lease.GetPlan() == nullptr) [[unlikely]] {
       lease = LeaseNewPlan(statement);
     }
+    ReleasePlanningSnapshot();
     return lease;
   }
   // Begins a statement in the engine with the class and the lock timeout of `plan`.
@@ -63,11 +64,19 @@ class StatementPreparer {
   PlanLease LeaseNewPlan(SessionStatement& statement);
   // BeginDataStatement without the check of privileges.
   void BeginUncheckedStatement(SessionStatement& statement);
+  void BeginAfterPlanningOnReplica(SessionStatement& statement);
+  void ReleasePlanningSnapshot() {
+    if (last_planned_statement_ == nullptr) [[likely]] {
+      return;
+    }
+    last_planned_statement_ = nullptr;
+    context_.transaction.ReleaseRetainedSnapshot();
+  }
   bool TryLockPlannedTable(SessionStatement& statement);
   void LockUsedTablesAndUpdatePlan(SessionStatement& statement);
   void LockUsedTable(const SessionStatement& statement, const TableUse& use);
   void LockTableAndUpdatePlan(SessionStatement& statement);
-  void AvoidIndexesNewerThanSnapshot(SessionStatement& statement);
+  void AvoidDefinitionsNewerThanSnapshot(SessionStatement& statement);
 
   const SessionState& state_;
   ExecutionContext& context_;
@@ -76,6 +85,8 @@ class StatementPreparer {
   RetainedMemory& retained_memory_;
   const std::function<void(const ParsedStatement&)> report_wait_;
   Duration preparation_duration_{};
+  // The statement for which the transaction may have retained a snapshot. It may have been destroyed.
+  const SessionStatement* last_planned_statement_ = nullptr;
 };
 
 }  // namespace hexad::sql

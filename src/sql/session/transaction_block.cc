@@ -90,9 +90,12 @@ void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained)
   state_ = State::kIdle;
   if (std::exchange(has_engine_transaction_, false)) {
     absl::Cleanup discard_settings = [this] { context_.settings.EndTransaction(/*is_committed=*/false); };
+    Lsn commit_lsn;
+    const absl::Cleanup publish_changes = [&] { context_.catalog.PublishChanges(commit_lsn); };
     if (should_commit) {
       context_.client.PrepareToCommit();
-      context_.last_commit_lsn = std::max(context_.last_commit_lsn, context_.transaction.Commit());
+      commit_lsn = context_.transaction.Commit();
+      context_.last_commit_lsn = std::max(context_.last_commit_lsn, commit_lsn);
     } else {
       context_.transaction.Rollback();
     }

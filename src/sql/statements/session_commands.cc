@@ -59,6 +59,8 @@ void ImportSnapshot(const SessionState& session, std::string_view identifier) {
     throw Error(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",
                 TruncateText(identifier, 64));
   }
+  // The exporter may have listed the catalog for this transaction.
+  session.context.catalog.RequireSnapshotNames();
 }
 
 // An absent `text` resets the setting.

@@ -326,8 +326,12 @@ void ListSequenceParameters(RowList& rows) {
 
 void ListSequences(RowList& rows) {
   for (const auto& [oid, sequence] : rows.catalog->sequences) {
-    const bool is_readable = rows.context.authorizer.HasPrivilege(sequence, privilege::kUsage | privilege::kSelect);
-    const engine::CounterState state = ReadSequenceState(rows.context, oid);
+    // It may have been dropped since the listed version.
+    rows.context.catalog.LockObject(oid, engine::TreeLockMode::kShared);
+    const Sequence* const current = rows.context.catalog.FindSequence(oid);
+    const bool is_readable =
+        current != nullptr && rows.context.authorizer.HasPrivilege(*current, privilege::kUsage | privilege::kSelect);
+    const engine::CounterState state = is_readable ? ReadSequenceState(rows.context, oid) : engine::CounterState();
     rows.AddRow({{"schemaname", sequence.schema},
                  {"sequencename", sequence.name},
                  {"sequenceowner", GetRoleName(rows.context, sequence.owner)},
@@ -338,7 +342,7 @@ void ListSequences(RowList& rows) {
                  {"increment_by", sequence.increment},
                  {"cycle", sequence.cycles},
                  {"cache_size", sequence.cache_size},
-                 {"last_value", MakeOptionalValue(is_readable && state.is_used, state.value)}});
+                 {"last_value", MakeOptionalValue(state.is_used, state.value)}});
   }
 }
 

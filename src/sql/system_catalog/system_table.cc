@@ -48,11 +48,11 @@ struct SystemTables {
       table.columns.push_back(ParseColumn(text, IsDerivedView(table)));
       table.columns.back().id = ++table.last_column_id;
     }
-    table.generate_rows = [&table, list_rows = definition.list_rows](ExecutionContext& context) {
-      if (list_rows == nullptr) return std::vector<Row>();
-      RowList rows(table, context);
+    table.generate_rows = [&table, list_rows = definition.list_rows](ExecutionContext& context, RowVisitor visit_row) {
+      if (list_rows == nullptr) return;
+      RowList rows(table, context, visit_row);
       list_rows(rows);
-      return rows.TakeRows();
+      rows.FinishRow();
     };
     by_name[{table.schema, table.name}] = &table;
     omitted_columns[&table] = SplitText(definition.omitted_columns, " ");
@@ -70,29 +70,29 @@ const SystemTables& GetSystemTables() {
 
 }  // namespace
 
-RowList::RowList(const Table& table, ExecutionContext& context)
-    : context(context), catalog(GetListedCatalog(context)), table_(table) {}
+RowList::RowList(const Table& table, ExecutionContext& context, RowVisitor visit_row)
+    : context(context), catalog(GetListedCatalog(context)), table_(table), visit_row_(visit_row) {}
 
 void RowList::AddRow(std::initializer_list<Field> fields) {
+  FinishRow();
   context.transaction.CheckForInterrupt();
-  const size_t limit_bytes = context.database_options.work_memory_bytes;
-  if (rows_.size() * table_.columns.size() * sizeof(Value) > limit_bytes) {
-    throw Error(sql_state::kOutOfMemory, "the rows of {} exceed the work memory limit of {} bytes", table_.name,
-                limit_bytes);
-  }
-  Row& row = rows_.emplace_back();
-  row.reserve(table_.columns.size());
-  for (const Column& column : table_.columns) row.push_back(column.missing_value);
+  for (const Column& column : table_.columns) row_.push_back(column.missing_value);
   SetFields(fields);
 }
 
+void RowList::FinishRow() {
+  if (!row_.empty()) visit_row_(row_);
+  row_.clear();
+}
+
 void RowList::SetFields(std::initializer_list<Field> fields) {
-  for (const Field& field : fields) rows_.back()[table_.GetColumnIndex(field.name)] = field.value;
+  for (const Field& field : fields) row_[table_.GetColumnIndex(field.name)] = field.value;
 }
 
 std::shared_ptr<const Catalog> GetListedCatalog(ExecutionContext& context) {
+  context.catalog.RequireSnapshotNames();
   if (context.portal_catalog != nullptr) return context.portal_catalog;
-  std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
+  std::shared_ptr<const Catalog> catalog = context.catalog.GetWholeForListing();
   // The execution keeps it.
   if (context.query != nullptr) context.portal_catalog = catalog;
   return catalog;
@@ -118,7 +118,7 @@ bool IsOmittedViewColumn(const Table& table, std::string_view name) {
 }
 
 const Table& GetSingleRowTable() {
-  static const Table kTable{.generate_rows = [](ExecutionContext&) { return std::vector<Row>(1); }};
+  static const Table kTable{.generate_rows = [](ExecutionContext&, RowVisitor visit_row) { visit_row({}); }};
   return kTable;
 }
 

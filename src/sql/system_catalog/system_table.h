@@ -43,23 +43,26 @@ struct Field {
   Value value;
 };
 
-// Collects the rows of one read.
+// Passes the rows of one read to `visit_row`, each once it is complete.
 class RowList {
  public:
-  RowList(const Table& table, ExecutionContext& context);
+  RowList(const Table& table, ExecutionContext& context, RowVisitor visit_row);
 
-  // The other columns get their defaults. Throws 53200 beyond the work memory limit.
+  // The other columns get their defaults.
   void AddRow(std::initializer_list<Field> fields);
   // Sets more columns of the last row.
   void SetFields(std::initializer_list<Field> fields);
-  std::vector<Row> TakeRows() { return std::move(rows_); }
+  // Follows the last row.
+  void FinishRow();
 
   ExecutionContext& context;
   const std::shared_ptr<const Catalog> catalog;
 
  private:
   const Table& table_;
-  std::vector<Row> rows_;
+  const RowVisitor visit_row_;
+  // Empty unless a row is unfinished.
+  Row row_;
 };
 
 struct SystemTableDefinition {

@@ -3,7 +3,6 @@
 
 Usage: repeatable_read_sees_renamed_table_empty.py BINARY [control]. The control keeps the name.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, run_case
 
 
