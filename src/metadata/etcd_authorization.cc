@@ -39,7 +39,8 @@ class RequestChecker {
     const std::string end = range.contains("range_end") ? DecodeKey(range.at("range_end")) : begin + '\0';
     // Only servers and archivers need the users' verifiers. To etcd, an end of "\0" means no end.
     if (kind_ != HolderKind::kServer && kind_ != HolderKind::kArchiver &&
-        (end <= begin || begin.starts_with(kUserPrefix) || (begin < kUserPrefix && end > kUserPrefix))) {
+        (end <= begin || begin.starts_with(kUserPrefix) || (begin < kUserPrefix && end > kUserPrefix) ||
+         (begin <= kUserChangesKey && end > kUserChangesKey))) {
       Refuse(fmt::format("reading {:?}", begin.substr(0, kMaxQuotedBytes)));
     }
   }
@@ -99,8 +100,10 @@ class RequestChecker {
                is_one_of({kControllerKey, kHistoryKey, kFormatKey, kHostPrefix + name_}) ||
                // Those of a restored volume, with which they are created.
                (key.starts_with(kUserPrefix) && absent_keys_.contains(kVolumeKey)) ||
-               // It creates these two, and never changes them.
-               (is_one_of({kVolumeKey, kUserPrefix + std::string(kInitialUserName)}) && absent_keys_.contains(key));
+               (key == kBackupHeadKey && kind_ == HolderKind::kArchiver) ||
+               // It creates these three, and never changes them.
+               (is_one_of({kVolumeKey, kRestoreKey, kUserPrefix + std::string(kInitialUserName)}) &&
+                absent_keys_.contains(key));
       default:
         return false;
     }

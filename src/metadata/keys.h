@@ -15,6 +15,9 @@
 //   /hexad/former_disks/NODE/INCARNATION   WalPosition, of a disk that another has displaced
 //   /hexad/hosts/NAME                      HostRecord, of a server, controller or storage node
 //   /hexad/users/USER                      User
+//   /hexad/user_changes                    UserChanges; rewritten with every change of a user by an operator
+//   /hexad/backup_head                     BackupHead
+//   /hexad/restore                         RestoreRecord
 //   /hexad/revocations/NAME                the Unix time up to which NAME's certificates are revoked, in decimal
 //   /hexad/etcd_members/NAME               EtcdMemberRecord; see daemon/etcd/member_records.h
 //   /hexad/generations/GENERATION          empty; one for each rebuild (generation_store.h)
@@ -57,6 +60,9 @@ inline constexpr const char* kWalPositionPrefix = "/hexad/wal_positions/";
 inline constexpr const char* kRunPrefix = "/hexad/runs/";
 inline constexpr const char* kHostPrefix = "/hexad/hosts/";
 inline constexpr const char* kUserPrefix = "/hexad/users/";
+inline constexpr const char* kUserChangesKey = "/hexad/user_changes";
+inline constexpr const char* kBackupHeadKey = "/hexad/backup_head";
+inline constexpr const char* kRestoreKey = "/hexad/restore";
 inline constexpr const char* kIndexPrefix = "/hexad/node_segments/";
 inline constexpr const char* kFormerDiskPrefix = "/hexad/former_disks/";
 inline constexpr const char* kRevocationPrefix = "/hexad/revocations/";

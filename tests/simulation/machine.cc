@@ -24,7 +24,7 @@ class Machine::Process : public Environment {
  public:
   explicit Process(Machine& machine)
       : machine_(machine),
-        clock_(machine.scheduler_, machine.options_.max_clock_drift_ppm),
+        clock_(machine.scheduler_, machine.options_.max_clock_drift_ppm, machine.options_.wall_clock_offset),
         network_(machine.network_.CreateInterface(machine)) {}
 
   const Clock& GetClock() override { return clock_; }

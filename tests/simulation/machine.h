@@ -17,6 +17,8 @@ struct MachineOptions {
   LatencyModel scheduling_delay{200ns, 5us};
   // The error of each process's clock rate, in parts per million.
   int64_t max_clock_drift_ppm = 200;
+  // The error of the wall clock. It applies from the next process on.
+  Duration wall_clock_offset{};
   DiskOptions disk;
 };
 

@@ -12,8 +12,9 @@ namespace hexad::simulation {
 // One process's clock: virtual time with a random origin and a random, constant rate error.
 class SimulatedClock : public Clock {
  public:
-  SimulatedClock(Scheduler& scheduler, int64_t max_drift_ppm)
+  SimulatedClock(Scheduler& scheduler, int64_t max_drift_ppm, Duration wall_clock_offset)
       : scheduler_(scheduler),
+        wall_clock_offset_(wall_clock_offset),
         origin_(scheduler.GetRandom().DrawDuration(1s, 1000h)),
         drift_ppm_(scheduler.GetRandom().DrawInteger(-max_drift_ppm, max_drift_ppm)) {}
 
@@ -24,7 +25,7 @@ class SimulatedClock : public Clock {
 
   [[nodiscard]] WallTime GetWallTime() const override {
     return std::chrono::sys_days(std::chrono::January / 1 / 2030) +
-           std::chrono::duration_cast<WallTime::duration>(scheduler_.GetTime());
+           std::chrono::duration_cast<WallTime::duration>(scheduler_.GetTime() + wall_clock_offset_);
   }
 
   // A virtual time at which this clock has just reached `deadline`, or one day from now if that is earlier.
@@ -44,6 +45,7 @@ class SimulatedClock : public Clock {
   static constexpr int64_t kMillion = 1'000'000;
 
   const Scheduler& scheduler_;
+  const Duration wall_clock_offset_;
   TimePoint origin_;
   int64_t drift_ppm_;
   // In virtual time.
