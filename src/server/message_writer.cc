@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/types/array.h"
+
 namespace hexad::server {
 namespace {
 
@@ -22,7 +24,14 @@ void MessageWriter::AddValue(sql::TypeId type, sql::Format format, const sql::Va
   AddInteger<int32_t>(-1);
   if (sql::IsNull(value)) return;
   const size_t value_offset = output_.size();
-  sql::AppendEncodedValue(type, format, value, context, output_);
+  try {
+    sql::AppendEncodedValue(type, format, value, context, output_);
+    if (std::holds_alternative<std::string>(value) && sql::IsArray(type))
+      sql::CheckEncodedArraySize(array_bytes_ += output_.size() - value_offset);
+  } catch (const engine::Error&) {
+    has_failed_ = true;
+    throw;
+  }
   StoreLength(value_offset - sizeof(int32_t), output_.size() - value_offset);
 }
 

@@ -43,7 +43,9 @@ class MessageWriter {
     const char header[] = {static_cast<char>(type), 0, 0, 0, 0};
     output_.append(header, sizeof(header));
   }
-  ~MessageWriter() { StoreLength(length_offset_, output_.size() - length_offset_); }
+  ~MessageWriter() {
+    has_failed_ ? output_.resize(length_offset_ - 1) : StoreLength(length_offset_, output_.size() - length_offset_);
+  }
 
   MessageWriter(const MessageWriter&) = delete;
   MessageWriter& operator=(const MessageWriter&) = delete;
@@ -65,7 +67,7 @@ class MessageWriter {
     return *this;
   }
 
-  // Adds a value or NULL, preceded by its length.
+  // Adds a value or NULL, preceded by its length. If it throws, the destructor removes the message.
   void AddValue(sql::TypeId type, sql::Format format, const sql::Value& value, const sql::ValueContext& context);
 
  private:
@@ -75,6 +77,8 @@ class MessageWriter {
 
   std::string& output_;
   const size_t length_offset_;
+  size_t array_bytes_ = 0;
+  bool has_failed_ = false;
 };
 
 // Appends a message that has no payload.

@@ -79,6 +79,7 @@ hexad_add_library(sql
     expression/deparse.cc
     expression/expression.cc
     expression/scope.cc
+    expression/view_analysis.cc
     functions/advisory_lock_functions.cc
     functions/aggregate_functions.cc
     functions/array_functions.cc
@@ -93,6 +94,8 @@ hexad_add_library(sql
     functions/math_functions.cc
     functions/overloads.cc
     functions/pattern_functions.cc
+    functions/regex_groups.cc
+    functions/regex_syntax.cc
     functions/registry.cc
     functions/sequence_functions.cc
     functions/session_functions.cc
@@ -103,6 +106,7 @@ hexad_add_library(sql
     optimizer/conditions.cc
     optimizer/join_planner.cc
     optimizer/optimizer.cc
+    optimizer/output_hoisting.cc
     optimizer/parallel_plans.cc
     parser/identifier.cc
     parser/parser.cc

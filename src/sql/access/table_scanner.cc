@@ -64,8 +64,8 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
   if (path.index != &table.primary_key) {
     is_index_only = !request.locks_rows && IsCovering(table, *path.index, request.columns);
     const bool provides_order = path.is_ordered && !request.order.empty();
-    can_bypass_index =
-        !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited && !path.index->predicate;
+    can_bypass_index = !is_index_only && !path.IsPointLookup() && !provides_order && !request.is_limited &&
+                       !path.index->predicate && (!filter || CanEvaluateRepeatedly(*filter));
   }
   if (filter && (request.locks_rows || can_bypass_index)) CollectColumns(*filter, request.columns);
   codec = RowCodec(table, request.columns);

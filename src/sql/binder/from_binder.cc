@@ -3,6 +3,7 @@
 
 #include "sql/binder/query_binder.h"
 #include "sql/expression/view_analysis.h"
+#include "sql/limits.h"
 
 namespace hexad::sql {
 namespace {
@@ -109,7 +110,7 @@ const Table& QueryBinder::DescribeColumns(std::span<const ResultColumn> columns,
 
 void QueryBinder::AddEntry(ScopeEntry entry) {
   std::vector<ScopeEntry>& entries = GetScope().entries;
-  for (const ScopeEntry& other : entries) {
+  for (const ScopeEntry& other : std::span(entries).subspan(GetScope().first_conflicting_entry)) {
     // Tables of different schemas may share their own name.
     const bool are_distinct_tables = entry.source != nullptr && other.source != nullptr &&
                                      entry.source->name == entry.name && other.source->name == entry.name &&
@@ -188,6 +189,9 @@ Source QueryBinder::BindFunctions(const PgQuery__RangeFunction& item) {
       std::vector<ResultColumn> result_columns = ListResultColumns(expression);
       if (result_columns[0].name.empty()) result_columns[0].name = DeriveColumnName(call);
       std::ranges::move(result_columns, std::back_inserter(columns));
+      if (columns.size() > kMaxResultColumns) {
+        throw Error(sql_state::kTooManyColumns, "functions in FROM can return at most {} columns", kMaxResultColumns);
+      }
       VisitNodes(expression, [&source](const Expression& part) {
         if (part.kind == kColumn) source.lateral_slots.push_back(part.detail);
       });
@@ -216,6 +220,8 @@ Source QueryBinder::BindJoin(const PgQuery__JoinExpr& join) {
   Scope& scope = GetScope();
   Source source{.kind = Source::Kind::kJoin};
   const size_t left_entry = scope.entries.size();
+  const size_t first_conflicting_entry = scope.first_conflicting_entry;
+  if (join.alias != nullptr) scope.first_conflicting_entry = left_entry;
   source.operands.push_back(BindSource(*join.larg));
   const size_t right_entry = scope.entries.size();
   source.operands.push_back(BindSource(*join.rarg));
@@ -227,6 +233,7 @@ Source QueryBinder::BindJoin(const PgQuery__JoinExpr& join) {
       ReadsLaterally(source.operands[1], source.operands[0])) {
     throw Error(sql_state::kInvalidColumnReference, "a LATERAL reference needs an INNER or LEFT join");
   }
+  scope.first_conflicting_entry = first_conflicting_entry;
   scope.first_visible_entry = left_entry;
   source.condition = binder_.BindCondition(join.quals, "JOIN/ON");
   scope.first_visible_entry = 0;

@@ -57,6 +57,8 @@ struct Source {
   std::vector<std::unique_ptr<Query>> queries;
   SetOperation operation = SetOperation::kUnion;
   bool keeps_duplicates = false;
+  // The conditions of its reader must not be evaluated on the rows of its queries.
+  bool blocks_pushdown = false;
   // The second query reads `cte`, which this UNION defines.
   bool is_recursive = false;
   // Row after row.
@@ -145,12 +147,16 @@ struct Query {
   std::vector<size_t> distinct_outputs;
   bool has_distinct_on = false;
   std::vector<OutputOrder> order;
+  // False if only DISTINCT ON has added to `order`.
+  bool has_order_clause = false;
   bool locks_rows = false;
   std::optional<Expression> offset;
   std::optional<Expression> limit;
   bool includes_ties = false;
   // It locks rows, writes, or calls a volatile function, possibly in a subquery.
   bool has_side_effects = false;
+  // Optimizer::HoistOutputs has run.
+  bool has_hoisted_outputs = false;
 };
 
 // The kSubquery expression has one operand for each of `operand_slots`.

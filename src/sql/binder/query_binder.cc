@@ -162,6 +162,7 @@ void QueryBinder::BindOrder(const ast::Select& select, Query& query) {
   if (select.n_sort_clause > kMaxResultColumns) {
     throw Error(sql_state::kTooManyColumns, "ORDER BY can have at most {} entries", kMaxResultColumns);
   }
+  query.has_order_clause = select.n_sort_clause > 0;
   for (const ast::Node* node : HEXAD_AST_LIST(select, sort_clause)) {
     const size_t output = BindOutputReference(*node->sort_by->node, query, "ORDER BY");
     const SortKey key = binder_.MakeSortKey(MakeConstant(TypeId::kBoolean, {}), *node->sort_by);

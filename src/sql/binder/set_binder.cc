@@ -13,6 +13,12 @@ constexpr char kInvalidRecursion[] = "42P19";
 
 bool IsWrite(const ast::Node& node) { return node.node_case != HEXAD_AST_KIND(SELECT_STMT); }
 
+bool ContainsExcept(const ast::Select& select) {
+  return select.op == PG_QUERY__SET_OPERATION__SETOP_EXCEPT ||
+         (select.op != PG_QUERY__SET_OPERATION__SETOP_NONE &&
+          (ContainsExcept(*select.larg) || ContainsExcept(*select.rarg)));
+}
+
 // Throws if the reference to `cte` is where an iteration could remove rows that an earlier one has added.
 bool CheckSelfReference(const Source& source, size_t cte, bool is_monotonic, std::string_view name);
 
@@ -162,6 +168,12 @@ Source QueryBinder::BindSetOperation(const ast::Select& select, std::vector<Resu
   if (right->columns.size() != columns.size()) {
     throw Error(sql_state::kSyntaxError, "each {} query must have the same number of columns", name);
   }
+  // A condition can fail on a row that the operation removes, or tell equal values apart. PostgreSQL nevertheless
+  // pushes it into an INTERSECT that has no EXCEPT and converts no column.
+  const auto get_type = [](const ResultColumn& column) { return column.type.id; };
+  source.blocks_pushdown =
+      source.operation != SetOperation::kUnion &&
+      (ContainsExcept(select) || !std::ranges::equal(columns, right->columns, {}, get_type, get_type));
   for (size_t index = 0; index < columns.size(); ++index) {
     std::vector<Expression> nulls =
         MakeList(Expression{.type = left->columns[index].type}, Expression{.type = right->columns[index].type});

@@ -21,6 +21,21 @@ bool IsIndexedColumn(const Expression& expression, const Scope& scope) {
          });
 }
 
+// Discards the clauses that cannot decide whether the query has a row, under PostgreSQL's conditions.
+void SimplifyExistenceQuery(Query& query) {
+  const bool limit_admits_row =
+      !query.limit ||
+      (query.limit->kind == kConstant && (IsNull(query.limit->value) || std::get<int64_t>(query.limit->value) > 0));
+  if (limit_admits_row && query.aggregates.empty() && query.windows.empty() && query.set_functions.empty() &&
+      !query.having && !query.offset && !query.locks_rows && query.is_grouped != query.group_keys.empty()) {
+    query = {.ctes = std::move(query.ctes),
+             .sources = std::move(query.sources),
+             .filter = std::move(query.filter),
+             .has_side_effects = query.has_side_effects};
+  }
+  if (!query.limit) query.limit = MakeConstant(TypeId::kInt8, int64_t{1});
+}
+
 }  // namespace
 
 Expression QueryBinder::BindSubquery(const PgQuery__SubLink& link) {
@@ -31,10 +46,11 @@ Expression QueryBinder::BindSubquery(const PgQuery__SubLink& link) {
   --subquery_depth_;
   Query& query = *subquery.query;
   Expression expression = MakeExpression(kSubquery, {TypeId::kBoolean});
+  expression.has_side_effects = query.has_side_effects;
   switch (link.sub_link_type) {
     case PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK:
       subquery.kind = Subquery::Kind::kExists;
-      if (!query.limit) query.limit = MakeConstant(TypeId::kInt8, int64_t{1});
+      SimplifyExistenceQuery(query);
       break;
     case PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK:
     case PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK:
@@ -117,7 +133,7 @@ void QueryBinder::ConvertMembershipTestsToJoins(Query& query) {
     const bool is_correlated = condition->operands.size() > subquery.result.count;
     const auto is_indexed = [this](const Expression& operand) { return IsIndexedColumn(operand, GetScope()); };
     if (!subquery.is_membership_test || is_correlated || std::ranges::none_of(condition->operands, is_indexed) ||
-        CallsVolatileFunction(*condition)) {
+        std::ranges::any_of(condition->operands, HasSideEffects)) {
       continue;
     }
     auto distinct_rows = std::make_unique<Query>();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/binder/query_binder.h"
+#include "sql/limits.h"
 
 namespace hexad::sql {
 namespace {
@@ -96,6 +97,11 @@ void QueryBinder::BindWindowKeys(const PgQuery__WindowDef& window, size_t visibl
       throw Error(kWindowingError, R"(cannot override the PARTITION BY, ORDER BY or frame of window "{}")",
                   window.refname);
     }
+  }
+  if (call.partition_keys.size() + call.order.size() + window.n_partition_clause + window.n_order_clause >
+      kMaxResultColumns) {
+    throw Error(sql_state::kTooManyColumns, "PARTITION BY and ORDER BY of a window can have at most {} entries",
+                kMaxResultColumns);
   }
   for (const ast::Node* node : HEXAD_AST_LIST(window, order_clause)) {
     call.order.push_back(binder_.MakeSortKey(binder_.BindExpression(*node->sort_by->node), *node->sort_by));

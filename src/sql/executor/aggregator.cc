@@ -20,12 +20,12 @@ void Aggregator::ChargeValue(size_t byte_count) {
 }
 
 bool Aggregator::AreArgumentsNew(uint32_t group) {
-  key_.clear();
-  AppendBigEndian(group, key_);
+  key_.bytes.clear();
+  AppendBigEndian(group, key_.bytes);
   for (size_t index = 0; index < values_.size(); ++index) {
-    AppendKeyColumn(aggregate_.call.operands[index].type.id, *values_[index], key_);
+    key_.AppendColumn(aggregate_.call.operands[index].type.id, *values_[index]);
   }
-  return seen_arguments_.AddKey(key_).second;
+  return seen_arguments_.AddKey(key_.bytes).second;
 }
 
 void Aggregator::AddRowToSort(std::span<const Value> row, uint32_t group) {
@@ -34,10 +34,10 @@ void Aggregator::AddRowToSort(std::span<const Value> row, uint32_t group) {
   for (size_t index = 0; index < values_.size(); ++index) {
     AppendRowColumn(aggregate_.call.operands[index].type.id, *values_[index], payload_);
   }
-  key_.clear();
-  AppendSortKey(aggregate_.order, row, context_, key_);
+  key_.bytes.clear();
+  key_.AppendSortKeys(aggregate_.order, row, context_);
   if (!sorter_) sorter_.emplace(context_, std::nullopt);
-  sorter_->AddEntry(key_, payload_);
+  sorter_->AddEntry(key_.bytes, payload_);
 }
 
 // The value of such an aggregate is a sum or an extreme, and so can stand for its rows.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
+#include "sql/executor/key_buffer.h"
 #include "sql/executor/query_memory.h"
 #include "sql/functions/registry.h"
 #include "sql/statements/row_buffer.h"
@@ -72,7 +73,7 @@ class Aggregator {
   // Each key is a group's number and the arguments.
   KeyTable seen_arguments_;
   std::optional<Sorter> sorter_;
-  std::string key_;
+  KeyBuffer key_{memory_};
   std::string payload_;
 };
 

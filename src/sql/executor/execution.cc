@@ -81,9 +81,9 @@ std::string_view Execution::EncodeSlots(std::span<const Slot> slot_list) {
 }
 
 std::string_view Execution::EncodeKey(std::span<const Slot> slot_list) {
-  encoded_bytes_.clear();
-  for (const Slot slot : slot_list) AppendKeyColumn(program.slot_types[slot], slots[slot], encoded_bytes_);
-  return encoded_bytes_;
+  key_.bytes.clear();
+  for (const Slot slot : slot_list) key_.AppendColumn(program.slot_types[slot], slots[slot]);
+  return key_.bytes;
 }
 
 void Execution::DecodeSlots(std::span<const Slot> slot_list, std::string_view bytes) {
@@ -100,7 +100,8 @@ CteState& Execution::GetCte(size_t index) {
 }
 
 size_t Execution::GetBufferBytes() const {
-  size_t byte_count = memory.GetUnchargedBytes() + encoded_bytes_.capacity() + slots.size() * kLiteralBytesPerNode;
+  size_t byte_count = memory.GetUnchargedBytes() + encoded_bytes_.capacity() + key_.GetUnchargedBytes() +
+                      slots.size() * kLiteralBytesPerNode;
   for (const std::function<size_t()>& get_bytes : buffer_gauges) byte_count += get_bytes();
   return byte_count;
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "sql/executor/key_buffer.h"
 #include "sql/executor/node.h"
 #include "sql/executor/query_memory.h"
 
@@ -36,6 +38,8 @@ struct CteState {
   int64_t version = 0;
   bool is_started = false;
   bool is_complete = false;
+  // Follows the last of `rows`. Another reader can reach it if BatchReader has deferred it.
+  std::exception_ptr error;
   ByteStringList previous_iteration;
 };
 
@@ -74,7 +78,7 @@ class Execution final : public QueryState {
     }
   }
   void SetNulls(std::span<const Slot> slot_list);
-  // The results of these two are valid until the next call of either. Equal values have equal keys.
+  // The result of each of these two is valid until its next call. Equal values have equal keys.
   std::string_view EncodeSlots(std::span<const Slot> slot_list);
   std::string_view EncodeKey(std::span<const Slot> slot_list);
   void DecodeSlots(std::span<const Slot> slot_list, std::string_view bytes);
@@ -99,6 +103,7 @@ class Execution final : public QueryState {
   // The most that each slot's string has allocated, if that is much.
   std::vector<uint32_t> slot_bytes_;
   std::string encoded_bytes_;
+  KeyBuffer key_{memory};
   int64_t last_version_ = 0;
   // The system views of one statement show one version of the catalog.
   std::shared_ptr<const Catalog> listed_catalog_;

@@ -1,5 +1,6 @@
 // Every join but FULL JOIN is a loop that opens its inner side for each outer row. That side is an index lookup, a hash
 // lookup, or one that changes from the first to the second as it runs (journal/decisions/query_executor.md).
+#include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
 #include "sql/executor/batch_reader.h"
 #include "sql/executor/nodes.h"
@@ -71,7 +72,8 @@ class JoinTable {
         key_table_(execution.memory),
         chains_(&execution.memory),
         next_rows_(&execution.memory),
-        rows_(execution.memory) {}
+        rows_(execution.memory),
+        key_(execution.memory) {}
 
   // A row with a NULL key matches nothing, and is stored only if `keeps_unmatchable`.
   void AddRow(bool keeps_unmatchable) {
@@ -81,7 +83,7 @@ class JoinTable {
     rows_.Append(execution_.EncodeSlots(slots_));
     next_rows_.push_back(kNoRow);
     if (!can_match) return;
-    const auto [number, is_new] = key_table_.AddKey(key_);
+    const auto [number, is_new] = key_table_.AddKey(key_.bytes);
     if (is_new) {
       chains_.push_back({row, row});
     } else {
@@ -92,7 +94,7 @@ class JoinTable {
   void StartProbe() {
     // As in PostgreSQL, no probe key is computed for an empty table.
     const bool can_match = rows_.GetSize() > 0 && EncodeKey(keys_.probe);
-    const std::optional<uint32_t> number = can_match ? key_table_.FindKey(key_) : std::nullopt;
+    const std::optional<uint32_t> number = can_match ? key_table_.FindKey(key_.bytes) : std::nullopt;
     next_match_ = number ? chains_[*number].first_row : kNoRow;
   }
 
@@ -118,11 +120,11 @@ class JoinTable {
 
   // Returns false if a value is NULL.
   bool EncodeKey(std::span<const Expression> expressions) {
-    key_.clear();
+    key_.bytes.clear();
     for (const Expression& expression : expressions) {
       const Value& value = execution_.Evaluate(expression);
       if (IsNull(value)) return false;
-      AppendKeyColumn(expression.type.id, value, key_);
+      key_.AppendColumn(expression.type.id, value);
     }
     return true;
   }
@@ -134,7 +136,7 @@ class JoinTable {
   std::pmr::vector<Chain> chains_;
   std::pmr::vector<uint32_t> next_rows_;
   ByteStringList rows_;
-  std::string key_;
+  KeyBuffer key_;
   uint32_t next_match_ = kNoRow;
 };
 
@@ -177,7 +179,12 @@ class HashLookupOperator final : public Operator {
       open_count_ = 0;
     }
     ++open_count_;
-    if (state_ == State::kIncomplete) AdvanceBuild();
+    if (state_ == State::kIncomplete) {
+      // BatchReader can defer an error, and the next Open must not continue the failed build.
+      absl::Cleanup discard_table = [this] { watcher_.Invalidate(); };
+      AdvanceBuild();
+      std::move(discard_table).Cancel();
+    }
     state_ == State::kComplete ? table_->StartProbe() : direct_->Open();
   }
 

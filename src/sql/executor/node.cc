@@ -2,9 +2,21 @@
 
 #include <numeric>
 
+#include "sql/functions/registry.h"
 #include "sql/limits.h"
 
 namespace hexad::sql {
+namespace {
+
+// The time at which a random value is drawn cannot be observed.
+bool IsOrderedCall(const Expression& node) {
+  if (node.kind != ExpressionKind::kFunction) return false;
+  const Function& function = GetFunction(node.detail);
+  return function.volatility == Volatility::kVolatile && function.name != "random" &&
+         function.name != "gen_random_uuid";
+}
+
+}  // namespace
 
 SlotSet::SlotSet(std::vector<Slot> slots) : slots_(std::move(slots)) {
   std::ranges::sort(slots_);
@@ -19,6 +31,10 @@ bool SlotSet::Includes(const SlotSet& other) const {
 
 SlotSet& SlotSet::operator|=(const SlotSet& other) {
   if (Includes(other)) return *this;
+  if (slots_.empty() || slots_.back() < other.slots_.front()) {
+    slots_.insert(slots_.end(), other.slots_.begin(), other.slots_.end());
+    return *this;
+  }
   std::vector<Slot> slots;
   std::ranges::set_union(slots_, other.slots_, std::back_inserter(slots));
   slots_ = std::move(slots);
@@ -59,6 +75,8 @@ void Node::Prepare(const SlotSet& required_slots, Program& program) {
   program.stack_guard.CheckDepth();
   program.context->transaction.CheckForInterrupt();
   output_slots = required_slots & defined_slots;
+  const size_t side_effect_count = program.side_effect_count;
+  if (has_side_effects) ++program.side_effect_count;
   SlotSet used_slots = PrepareSelf(program);
   for (auto child = children.rbegin(); child != children.rend(); ++child) {
     SlotSet needed_slots = used_slots;
@@ -67,6 +85,7 @@ void Node::Prepare(const SlotSet& required_slots, Program& program) {
     (*child)->defined_slots = {};
   }
   free_slots = used_slots - defined_slots;
+  has_side_effects = program.side_effect_count > side_effect_count;
 }
 
 SlotSet Program::ListUsedSlots(std::span<const Expression> expressions) {
@@ -74,9 +93,11 @@ SlotSet Program::ListUsedSlots(std::span<const Expression> expressions) {
   std::vector<Slot> slots;
   const auto add_slots = [&](const Expression& node) {
     if (node.kind == kColumn || node.kind == kOuterColumn || node.kind == kComputedColumn) slots.push_back(node.detail);
+    if (IsOrderedCall(node)) ++side_effect_count;
     if (node.kind != kSubquery) return;
     PrepareSubquery(node.detail);
     const SubqueryPlan& plan = subqueries[node.detail];
+    if (plan.root->has_side_effects) ++side_effect_count;
     const SlotSet outer_slots = plan.root->free_slots - SlotSet(plan.subquery->operand_slots);
     std::ranges::copy(outer_slots.GetSlots(), std::back_inserter(slots));
   };

@@ -85,6 +85,9 @@ class Node {
   // These two are set by Prepare. The first holds those of `defined_slots` that are required.
   SlotSet output_slots;
   SlotSet free_slots;
+  // Reading a row has an effect whose time or count can be observed, so nothing may read ahead. Prepare adds the
+  // effects of the node's expressions, subqueries and descendants.
+  bool has_side_effects = false;
 
  protected:
   // Null children are dropped. Throws 54001 if the tree is too deep to execute.
@@ -142,8 +145,9 @@ struct Program {
   std::vector<CtePlan> ctes;
   NodePointer root;
   SlotRange result;
-  // While planning.
+  // While planning. The count grows with each side effect that Prepare finds.
   StackGuard stack_guard;
+  size_t side_effect_count = 0;
 };
 
 }  // namespace hexad::sql

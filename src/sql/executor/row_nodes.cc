@@ -55,7 +55,7 @@ struct ComputeNode : Node {
 
   SlotSet PrepareSelf(Program& program) override {
     std::erase_if(assignments, [this](const SlotAssignment& assignment) {
-      return !output_slots.Contains(assignment.slot) && !CallsVolatileFunction(assignment.value);
+      return !output_slots.Contains(assignment.slot) && !HasSideEffects(assignment.value);
     });
     SlotSet slots;
     for (const SlotAssignment& assignment : assignments) slots |= program.ListUsedSlots(assignment.value);

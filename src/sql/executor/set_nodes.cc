@@ -164,9 +164,15 @@ bool ProduceRow(size_t cte, Execution& execution) {
   CteState& state = execution.GetCte(cte);
   if (state.is_complete) return false;
   execution.stack_guard.CheckDepth();
+  if (state.error) std::rethrow_exception(state.error);
   if (state.producer == nullptr) state.producer = plan.root->CreateOperator(execution);
-  if (!std::exchange(state.is_started, true)) state.producer->Open();
-  state.is_complete = !state.producer->ReadRow();
+  try {
+    if (!std::exchange(state.is_started, true)) state.producer->Open();
+    state.is_complete = !state.producer->ReadRow();
+  } catch (const Error&) {
+    state.error = std::current_exception();
+    throw;
+  }
   if (!state.is_complete && plan.has_readers)
     state.rows.Append(execution.EncodeSlots(plan.root->output_slots.GetSlots()));
   return !state.is_complete;
@@ -189,6 +195,8 @@ struct WithNode : Node {
     for (const size_t cte : ctes) {
       Node& root = *program.ctes[cte].root;
       root.Prepare(SlotSet(program.ctes[cte].result), program);
+      // It has run to its end before anything reads it.
+      if (std::ranges::count(eager_ctes, cte) > 0) root.has_side_effects = false;
       slots |= root.free_slots;
     }
     return slots;
@@ -211,6 +219,7 @@ class WithOperator final : public UnaryOperator {
       if (state.watcher.HaveChanged(*plan.root, execution)) {
         state.rows.Clear();
         state.is_started = state.is_complete = false;
+        state.error = nullptr;
         state.version = execution.GenerateVersion();
       }
       execution.slots[plan.version_slot] = state.version;
@@ -237,7 +246,10 @@ struct CteScanNode : Node {
         is_self_reference(source.is_self_reference),
         version_slot(version_slot) {}
 
-  SlotSet PrepareSelf(Program&) override { return SlotSet(std::vector{version_slot}); }
+  SlotSet PrepareSelf(Program& program) override {
+    if (!is_self_reference && program.ctes[cte].root->has_side_effects) ++program.side_effect_count;
+    return SlotSet(std::vector{version_slot});
+  }
   [[nodiscard]] std::string Describe() const override {
     return fmt::format("{} Scan on {}", is_self_reference ? "WorkTable" : "CTE", QuoteIdentifier(name));
   }

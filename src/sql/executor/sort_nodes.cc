@@ -33,7 +33,7 @@ class SortOperator final : public UnaryOperator {
   SortOperator(const SortNode& node, Execution& execution)
       : UnaryOperator(node, execution), node_(node), sample_(execution.memory, execution.memory.GetLimitBytes()) {
     execution.buffer_gauges.emplace_back(
-        [this] { return key_.capacity() + (sorter_ ? sorter_->GetUnchargedBytes() : 0); });
+        [this] { return key_.GetUnchargedBytes() + (sorter_ ? sorter_->GetUnchargedBytes() : 0); });
   }
 
   void Open() override {
@@ -78,12 +78,12 @@ class SortOperator final : public UnaryOperator {
   void ReadAllRows(bool is_sampled) {
     std::exception_ptr memory_error;
     for (uint64_t row_index = 0; ReadKey(); ++row_index) {
-      if (node_.specification.is_stable) AppendBigEndian(row_index, key_);
-      if (sorter_ && !sorter_->IsCandidate(key_)) continue;
+      if (node_.specification.is_stable) AppendBigEndian(row_index, key_.bytes);
+      if (sorter_ && !sorter_->IsCandidate(key_.bytes)) continue;
       const std::string_view payload = EncodePayload();
-      if (is_sampled) sample_.AddRow(key_, payload.size());
+      if (is_sampled) sample_.AddRow(key_.bytes, payload.size());
       try {
-        if (sorter_) sorter_->AddEntry(key_, payload);
+        if (sorter_) sorter_->AddEntry(key_.bytes, payload);
       } catch (const Error& error) {
         if (!is_sampled || error.sql_state != std::string_view(sql_state::kOutOfMemory)) throw;
         memory_error = std::current_exception();
@@ -115,11 +115,11 @@ class SortOperator final : public UnaryOperator {
       const size_t max_bytes = std::min(kMaxWorkerBytes, worker.execution.memory.GetLimitBytes() / 2);
       while (worker.open_next_range(part.GetChild())) {
         while (part.ReadKey()) {
-          if (range && !IsKeyInRange(part.key_, boundaries_, *range)) continue;
+          if (range && !IsKeyInRange(part.key_.bytes, boundaries_, *range)) continue;
           const std::string_view payload = part.EncodePayload();
-          if (!range) sample.AddRow(part.key_, payload.size());
+          if (!range) sample.AddRow(part.key_.bytes, payload.size());
           if (is_full) continue;
-          entries.AddEntry(part.key_, payload);
+          entries.AddEntry(part.key_.bytes, payload);
           if (entries.GetUsedBytes() >= max_bytes) take_entries(entries);
         }
       }
@@ -142,8 +142,8 @@ class SortOperator final : public UnaryOperator {
   // Reads a row of the child, and sets `key_`.
   bool ReadKey() {
     if (!GetChild().ReadRow()) return false;
-    key_.clear();
-    AppendSortKey(node_.specification.keys, GetExecution().slots, GetExecution().context, key_);
+    key_.bytes.clear();
+    key_.AppendSortKeys(node_.specification.keys, GetExecution().slots, GetExecution().context);
     return true;
   }
 
@@ -155,7 +155,7 @@ class SortOperator final : public UnaryOperator {
     GetChild().Open();
     if (!TryReadInParallel(range)) {
       while (ReadKey()) {
-        if (IsKeyInRange(key_, boundaries_, range)) sorter_->AddEntry(key_, EncodePayload());
+        if (IsKeyInRange(key_.bytes, boundaries_, range)) sorter_->AddEntry(key_.bytes, EncodePayload());
       }
     }
     sorter_->SortEntries();
@@ -168,7 +168,7 @@ class SortOperator final : public UnaryOperator {
   // Zero if one pass has sorted all rows.
   size_t next_range_ = 0;
   std::optional<Sorter> sorter_;
-  std::string key_;
+  KeyBuffer key_{GetExecution().memory};
 };
 
 struct DistinctNode : Node {

@@ -1,5 +1,6 @@
 #include "sql/executor/subquery_evaluator.h"
 
+#include "absl/cleanup/cleanup.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
 
@@ -27,6 +28,8 @@ SubqueryEvaluator::SubqueryEvaluator(const SubqueryPlan& plan, Execution& execut
 Value SubqueryEvaluator::Evaluate() {
   const bool is_quantified = subquery_.kind == kAny || subquery_.kind == kAll;
   if (watcher_.HaveChanged(*plan_.root, execution_) || plan_.is_volatile) {
+    // BatchReader can defer an error, and the next evaluation must not use the incomplete result.
+    absl::Cleanup discard_result = [this] { watcher_.Invalidate(); };
     root_->Open();
     if (is_quantified) {
       StoreRows();
@@ -37,6 +40,7 @@ Value SubqueryEvaluator::Evaluate() {
       execution_.memory.AddBytes(text->capacity() - charged_bytes_);
       charged_bytes_ = text->capacity();
     }
+    std::move(discard_result).Cancel();
   }
   return is_quantified ? TestStoredRows() : value_;
 }

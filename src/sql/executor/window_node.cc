@@ -77,8 +77,10 @@ class WindowOperator final : public UnaryOperator {
       CallState& state = states_.emplace_back(call);
       if (state.function == kAggregate) state.aggregator.emplace(call.function, execution.context, execution.memory);
     }
-    execution.buffer_gauges.emplace_back(
-        [this] { return next_row_.capacity() + 2 * (partition_key_.size() + peer_key_.size()); });
+    execution.buffer_gauges.emplace_back([this] {
+      return next_row_.capacity() + partition_key_.GetUnchargedBytes() + peer_key_.GetUnchargedBytes() +
+             key_.GetUnchargedBytes();
+    });
   }
 
   void Open() override {
@@ -119,6 +121,9 @@ class WindowOperator final : public UnaryOperator {
     std::optional<Aggregator> aggregator;
     std::optional<int64_t> aggregated_start;
     int64_t aggregated_end = 0;
+    // For ntile: the first argument of the partition that is not NULL, or else 0, and the row that had it.
+    int64_t tile_count = 0;
+    int64_t first_tiled_position = 0;
   };
 
   // Negative for PRECEDING.
@@ -136,14 +141,14 @@ class WindowOperator final : public UnaryOperator {
     Execution& execution = GetExecution();
     loaded_position_.reset();
     next_row_ = execution.EncodeSlots(row_slots_);
-    key_.clear();
-    for (const Expression& key : keys_.partition_keys) AppendKeyColumn(key.type.id, execution.Evaluate(key), key_);
-    starts_partition_ = key_ != partition_key_;
-    key_.swap(partition_key_);
-    key_.clear();
-    AppendSortKey(keys_.order, execution.slots, execution.context, key_);
-    starts_peer_group_ = starts_partition_ || key_ != peer_key_;
-    key_.swap(peer_key_);
+    key_.bytes.clear();
+    for (const Expression& key : keys_.partition_keys) key_.AppendColumn(key.type.id, execution.Evaluate(key));
+    starts_partition_ = key_.bytes != partition_key_.bytes;
+    key_.SwapContents(partition_key_);
+    key_.bytes.clear();
+    key_.AppendSortKeys(keys_.order, execution.slots, execution.context);
+    starts_peer_group_ = starts_partition_ || key_.bytes != peer_key_.bytes;
+    key_.SwapContents(peer_key_);
   }
 
   bool ReadSegment() {
@@ -206,16 +211,20 @@ class WindowOperator final : public UnaryOperator {
     return state.aggregator->GetResult(0);
   }
 
-  Value ComputeTile(const CallState& state) {
-    const Value count = EvaluateArgument(state, 0, 0);
-    if (IsNull(count)) return {};
-    const int64_t tile_count = std::get<int64_t>(count);
-    if (tile_count <= 0) throw Error(kInvalidArgumentForNtile, "argument of ntile must be greater than zero");
+  Value ComputeTile(CallState& state) {
+    if (position_ == 0 || state.tile_count == 0) {
+      const Value count = EvaluateArgument(state, 0, position_);
+      state.tile_count = IsNull(count) ? 0 : std::get<int64_t>(count);
+      state.first_tiled_position = position_;
+      if (IsNull(count)) return {};
+      if (state.tile_count <= 0) throw Error(kInvalidArgumentForNtile, "argument of ntile must be greater than zero");
+    }
     // The first tiles have one more row.
-    const int64_t size = GetSegmentEnd() / tile_count;
-    const int64_t larger_count = GetSegmentEnd() % tile_count;
-    if (position_ < larger_count * (size + 1)) return position_ / (size + 1) + 1;
-    return (position_ - larger_count) / size + 1;
+    const int64_t position = position_ - state.first_tiled_position;
+    const int64_t size = GetSegmentEnd() / state.tile_count;
+    const int64_t larger_count = GetSegmentEnd() % state.tile_count;
+    if (position < larger_count * (size + 1)) return position / (size + 1) + 1;
+    return (position - larger_count) / size + 1;
   }
 
   Value GetNeighborValue(const CallState& state) {
@@ -277,9 +286,9 @@ class WindowOperator final : public UnaryOperator {
   std::string next_row_;
   bool starts_partition_ = false;
   bool starts_peer_group_ = false;
-  std::string partition_key_;
-  std::string peer_key_;
-  std::string key_;
+  KeyBuffer partition_key_{GetExecution().memory};
+  KeyBuffer peer_key_{GetExecution().memory};
+  KeyBuffer key_{GetExecution().memory};
 
   ByteStringList rows_;
   int64_t segment_start_ = 0;

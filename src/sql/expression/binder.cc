@@ -19,6 +19,9 @@ namespace {
 
 using enum ExpressionKind;
 
+// Binding a larger statement checks for interrupts.
+constexpr size_t kMaxUncheckedNodeCount = 1000;
+
 void MarkIdentityDefault(Expression& expression) {
   expression.is_identity_default = true;
   for (Expression& operand : expression.operands) MarkIdentityDefault(operand);
@@ -100,6 +103,7 @@ Expression Binder::CopyExpression(const Expression& expression) {
   CountNodes(1 + (bytes == nullptr ? 0 : bytes->size() / kLiteralBytesPerNode));
   Expression copy{.kind = expression.kind,
                   .is_identity_default = expression.is_identity_default,
+                  .has_side_effects = expression.has_side_effects,
                   .type = expression.type,
                   .detail = expression.detail,
                   .value = expression.value};
@@ -109,6 +113,7 @@ Expression Binder::CopyExpression(const Expression& expression) {
 
 Expression Binder::BindExpression(const ast::Node& node) {
   CountNodes(1);
+  if (node_count_ > kMaxUncheckedNodeCount) context_.transaction.CheckForInterrupt();
   // This also bounds every later pass over the expression, since a node of the syntax adds at most four levels to it.
   if (expression_depth_ > kMaxQueryDepth) ThrowNestingTooDeep();
   ++expression_depth_;
@@ -263,10 +268,9 @@ Expression Binder::Coerce(Expression expression, Type type, CastContext cast_con
       } else {
         DecodeValue(type.id, Format::kText, text, context_.GetValueContext(), expression.value);
       }
-      if (const int location = std::exchange(expression.detail, 0);
-          view_analysis_ != nullptr && location != 0 &&
-          (NeedsResolver(type.id) || GetScalarType(type.id) == TypeId::kTimestampTz)) {
-        view_analysis_->constants[location] = MakeConstant(type.id, expression.value);
+      if (const int location = std::exchange(expression.detail, 0); view_analysis_ != nullptr && location != 0) {
+        view_analysis_->RecordLiteral(location, text, MakeConstant(type.id, expression.value),
+                                      context_.GetValueContext());
       }
     }
     expression.type = {type.id};
@@ -403,7 +407,7 @@ Expression Binder::BindCase(const ast::Case& expression) {
       operands.push_back(*BindCondition(node->case_when->expr, "CASE/WHEN"));
     } else {
       Expression subject = ResolveUnknown(BindExpression(*expression.arg));
-      if (CallsVolatileFunction(subject)) {
+      if (HasSideEffects(subject)) {
         result.detail = kHasSharedOperand;
         const Type type = subject.type;
         subject = MakeExpression(kCoalesce, type, kIsSharedOperand, std::move(subject));

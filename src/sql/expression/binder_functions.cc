@@ -32,6 +32,17 @@ bool IsVolatileAggregate(const Aggregate& aggregate) {
   return CallsVolatileFunction(aggregate.call) || (aggregate.filter && CallsVolatileFunction(*aggregate.filter));
 }
 
+// Whether `argument` is `expression`, or an implicit conversion of it, which for a leaf may have left no node.
+bool IsEqualBeforeCoercion(const Expression& argument, const Expression& expression) {
+  if (AreExpressionsEqual(argument, expression)) return true;
+  if (argument.kind == kCast) {
+    return CastContext{argument.detail} == CastContext::kImplicit &&
+           AreExpressionsEqual(argument.operands[0], expression);
+  }
+  return argument.kind != kConstant && argument.operands.empty() && argument.kind == expression.kind &&
+         argument.detail == expression.detail;
+}
+
 // Puts the arguments in the order of `names`.
 std::vector<Expression> BindNamedArguments(Binder& binder, const ast::FunctionCall& call,
                                            std::span<const std::string_view> names) {
@@ -196,10 +207,13 @@ Expression Binder::BindAggregate(std::string_view name, const ast::FunctionCall&
   std::vector<Expression> arguments = BindArguments(name, call);
   Aggregate aggregate{.is_distinct = call.agg_distinct != 0, .filter = BindCondition(call.agg_filter, "FILTER")};
   aggregate.call = MakeCall(name, std::move(arguments));
+  if (call.n_agg_order > kMaxResultColumns) {
+    throw Error(sql_state::kTooManyColumns, "ORDER BY of an aggregate can have at most {} entries", kMaxResultColumns);
+  }
   for (const ast::Node* node : HEXAD_AST_LIST(call, agg_order)) {
     const SortKey& key =
         aggregate.order.emplace_back(MakeSortKey(BindExpression(*node->sort_by->node), *node->sort_by));
-    const auto is_key = [&key](const Expression& operand) { return AreExpressionsEqual(operand, key.expression); };
+    const auto is_key = [&key](const Expression& operand) { return IsEqualBeforeCoercion(operand, key.expression); };
     if (aggregate.is_distinct && std::ranges::none_of(aggregate.call.operands, is_key)) {
       throw Error(sql_state::kInvalidColumnReference,
                   "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");

@@ -98,8 +98,9 @@ Expression Binder::MakeRowComparison(std::string_view name, std::vector<Expressi
     return result;
   }
   if (!FindOperator<Comparison>(kComparisonNames, name)) RejectFeature(fmt::format("operator {} on rows", name));
-  RejectFeatureIf(std::ranges::any_of(left, CallsVolatileFunction) || std::ranges::any_of(right, CallsVolatileFunction),
-                  "a volatile function in an ordering comparison of rows");
+  RejectFeatureIf(
+      !std::ranges::all_of(left, CanEvaluateRepeatedly) || !std::ranges::all_of(right, CanEvaluateRepeatedly),
+      "a volatile function in an ordering comparison of rows");
   // The first pair that is not equal decides, and gives NULL if it has a NULL.
   const std::string_view strict_name = name.substr(0, 1);
   Expression decision = MakeExpression(kCase, {TypeId::kBoolean});
@@ -116,8 +117,13 @@ Expression Binder::MakeRowComparison(std::string_view name, std::vector<Expressi
 Expression Binder::BindNullIf(const ast::Operation& operation) {
   Expression value = BindExpression(*operation.lexpr);
   const Type value_type = value.type;
-  Expression call =
-      MakeCall("NULLIF", MakeBinaryOperation("=", std::move(value), BindExpression(*operation.rexpr)).operands);
+  std::vector<Expression> operands =
+      MakeBinaryOperation("=", std::move(value), BindExpression(*operation.rexpr)).operands;
+  // A conversion to timestamptz and back would move a local time that the time zone skips.
+  const bool is_local_time = operands[0].type.id == TypeId::kTimestampTz &&
+                             (value_type.id == TypeId::kTimestamp || value_type.id == TypeId::kDate);
+  if (is_local_time) operands[0] = Expression(std::move(operands[0].operands[0]));
+  Expression call = MakeCall(is_local_time ? kLocalTimeNullIfName : "NULLIF", std::move(operands));
   if (call.type.id == value_type.id) call.type = value_type;
   if (!HasMixedTypeOperators(value_type.id, call.type.id)) return call;
   return Coerce(std::move(call), value_type, CastContext::kAssignment);
@@ -154,7 +160,7 @@ Expression Binder::BindIn(const ast::Operation& operation) {
         MakeExpression(kIn, {TypeId::kBoolean}, 0, Coerce(std::move(subject), operand_type)));
     for (Expression& item : items) {
       if (ContainsKind(item, kColumn)) continue;
-      if (CallsVolatileFunction(item)) alternatives.operands[0].detail = kEvaluatesAllItems;
+      if (HasSideEffects(item)) alternatives.operands[0].detail = kEvaluatesAllItems;
       alternatives.operands[0].operands.push_back(Coerce(Coerce(std::move(item), item_type), operand_type));
       item = {};
     }

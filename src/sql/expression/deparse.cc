@@ -29,6 +29,11 @@ const Expression& SkipImplicitCasts(const Expression& expression) {
   return IsImplicitCast(expression) ? SkipImplicitCasts(expression.operands[0]) : expression;
 }
 
+// Only such an IN can be printed with ANY, since there are no arrays of arrays.
+bool IsListOfScalars(const Expression& expression) {
+  return expression.kind == kIn && !IsArray(expression.operands[0].type.id);
+}
+
 // How an expression binds to its neighbours. From kAdditive on, each is an operator that may need parentheses.
 enum class Syntax {
   kPrimary,
@@ -60,11 +65,12 @@ Syntax GetSyntax(const Expression& expression) {
       return function.IsOperator() || function.name.starts_with("IS ") ? Syntax::kOtherOperator : Syntax::kPrimary;
     }
     case kIn:
+      return IsArray(expression.operands[0].type.id) ? Syntax::kDisjunction : Syntax::kQuantifier;
     case kAny:
     case kAll:
       return Syntax::kQuantifier;
     case kNot:
-      return expression.operands[0].kind == kIsNull || expression.operands[0].kind == kIn
+      return expression.operands[0].kind == kIsNull || IsListOfScalars(expression.operands[0])
                  ? GetSyntax(expression.operands[0])
                  : Syntax::kNegation;
     case kAnd:
@@ -197,9 +203,24 @@ class Deparser {
     return fmt::format("{} {} ({})", FormatOperand(expression.operands[0], Syntax::kQuantifier), comparison, array);
   }
 
+  std::string FormatListOfArrays(const Expression& expression) {
+    Expression alternatives = MakeExpression(kOr, expression.type);
+    for (const Expression& item : std::span(expression.operands).subspan(1)) {
+      alternatives.operands.push_back(
+          MakeExpression(kComparison, expression.type, Comparison::kEqual, expression.operands[0], item));
+    }
+    return FormatConditions(alternatives);
+  }
+
+  // A cast would change the type of the result, which is that of the first operand.
+  std::string FormatNullIfOperand(const Expression& operand) {
+    return HasMixedTypeOperators(GetSourceType(operand), operand.type.id) ? FormatWithoutImplicitCast(operand)
+                                                                          : FormatArgument(operand);
+  }
+
   std::string FormatNegation(const Expression& operand) {
     if (operand.kind == kIsNull) return FormatOperand(operand.operands[0], Syntax::kOtherOperator) + " IS NOT NULL";
-    return operand.kind == kIn ? FormatIn(operand, "<> ALL") : "NOT " + FormatOperand(operand, Syntax::kNegation);
+    return IsListOfScalars(operand) ? FormatIn(operand, "<> ALL") : "NOT " + FormatOperand(operand, Syntax::kNegation);
   }
 
   std::string FormatCase(std::span<const Expression> operands) {
@@ -224,6 +245,9 @@ class Deparser {
       if (operands.size() == 2) return FormatInfix(call, name);
       const std::string operand = FormatOperand(operands[0], Syntax::kOtherOperator);
       return function.IsOperator() ? name + " " + operand : operand + " " + name;
+    }
+    if (name == "NULLIF" || name == kLocalTimeNullIfName) {
+      return fmt::format("NULLIF({}, {})", FormatNullIfOperand(operands[0]), FormatNullIfOperand(operands[1]));
     }
     if (name == "ARRAY") return fmt::format("ARRAY[{}]", FormatList(operands, ", "));
     if (name == "SUBSCRIPT" || name == "SLICE") {
@@ -252,7 +276,7 @@ class Deparser {
       case kConcatenation:
         return FormatInfix(expression, "||");
       case kIn:
-        return FormatIn(expression, "= ANY");
+        return IsListOfScalars(expression) ? FormatIn(expression, "= ANY") : FormatListOfArrays(expression);
       case kIsNull:
         return FormatOperand(operands[0], Syntax::kOtherOperator) + " IS NULL";
       case kNot:

@@ -20,7 +20,16 @@ using enum ExpressionKind;
 constexpr int64_t kMinDate = -2'451'545;
 constexpr int64_t kMaxDate = 2'145'031'948;
 
+// A function or a cast with a larger argument checks for an interrupt.
+constexpr size_t kMaxUncheckedArgumentBytes = 1024;
+constexpr size_t kElementsPerInterruptCheck = 256;
+
 const Value kNull;
+
+bool IsLargeArgument(const Value& value) {
+  const auto* bytes = std::get_if<std::string>(&value);
+  return bytes != nullptr && bytes->size() > kMaxUncheckedArgumentBytes;
+}
 
 const Value& StoreBoolean(const Expression& expression, bool result) {
   return expression.value = static_cast<int64_t>(result);
@@ -105,6 +114,7 @@ const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const
   if (expression.kind == kIsNull) return StoreBoolean(expression, IsNull(operand));
   if (IsNull(operand)) return kNull;
   if (expression.kind == kNot) return StoreBoolean(expression, IsFalse(operand));
+  if (IsLargeArgument(operand)) CheckForInterruptInExpression(context);
   const size_t old_bytes = GetChargedBytes(expression.value);
   expression.value = operand;
   CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
@@ -118,7 +128,9 @@ const Value& EvaluateFunction(const Expression& expression, std::span<const Valu
   absl::InlinedVector<const Value*, 4> values;
   bool has_null = false;
   for (const Expression& operand : expression.operands) {
-    has_null |= IsNull(*values.emplace_back(&EvaluateExpression(operand, row, context)));
+    const Value& value = *values.emplace_back(&EvaluateExpression(operand, row, context));
+    has_null |= IsNull(value);
+    if (IsLargeArgument(value)) CheckForInterruptInExpression(context);
   }
   if (has_null && function.is_strict) return kNull;
   const size_t old_bytes = GetChargedBytes(expression.value);
@@ -138,7 +150,9 @@ const Value& EvaluateQuantifier(const Expression& expression, std::span<const Va
   };
   test.operands[0].value = subject;
   bool has_null = false;
+  size_t element_count = 0;
   for (std::string_view elements = std::get<std::string>(array); !elements.empty();) {
+    if (++element_count % kElementsPerInterruptCheck == 0) CheckForInterruptInExpression(context);
     ReadRowColumn(element.type.id, elements, element.value);
     const Value& result = EvaluateOperator(test, row, context);
     if (expression.kind == kAny ? IsTrue(result) : IsFalse(result)) return result;
@@ -305,6 +319,10 @@ void ChargeIntermediateBytes(size_t byte_count, ExecutionContext& context) {
   }
 }
 
+void CheckForInterruptInExpression(ExecutionContext& context) {
+  if (!context.is_speculating) context.transaction.CheckForInterrupt();
+}
+
 const Value& EvaluateOperator(const Expression& expression, std::span<const Value> row, ExecutionContext& context) {
   switch (expression.kind) {
     case kArithmetic:
@@ -369,15 +387,12 @@ void ProjectRow(std::span<const Expression> expressions, std::span<const Value> 
 }
 
 // Encodings are prefix-free, so inverting their bytes reverses their order.
-void AppendSortKey(std::span<const SortKey> keys, std::span<const Value> row, ExecutionContext& context,
-                   std::string& bytes) {
-  for (const SortKey& key : keys) {
-    const Value& value = EvaluateExpression(key.expression, row, context);
-    if (key.are_nulls_first != key.is_descending) bytes += IsNull(value) == key.are_nulls_first ? '\0' : '\1';
-    const size_t start = bytes.size();
-    AppendKeyColumn(key.expression.type.id, value, bytes);
-    if (key.is_descending) std::transform(bytes.begin() + start, bytes.end(), bytes.begin() + start, std::bit_not());
-  }
+void AppendSortKey(const SortKey& key, std::span<const Value> row, ExecutionContext& context, std::string& bytes) {
+  const Value& value = EvaluateExpression(key.expression, row, context);
+  if (key.are_nulls_first != key.is_descending) bytes += IsNull(value) == key.are_nulls_first ? '\0' : '\1';
+  const size_t start = bytes.size();
+  AppendKeyColumn(key.expression.type.id, value, bytes);
+  if (key.is_descending) std::transform(bytes.begin() + start, bytes.end(), bytes.begin() + start, std::bit_not());
 }
 
 void FoldConstants(Expression& expression, ExecutionContext& context) {
@@ -418,7 +433,7 @@ void PrioritizeSimpleConditions(Expression& filter) {
 }
 
 std::vector<Expression> ListRowIndependentConditions(const Expression& filter) {
-  if (IsRowIndependent(filter)) return {filter};
+  if (IsRowIndependent(filter) && CanEvaluateRepeatedly(filter)) return {filter};
   std::vector<Expression> conditions;
   if (filter.kind != kAnd) return conditions;
   for (const Expression& operand : filter.operands) {
@@ -457,6 +472,17 @@ bool ContainsKind(const Expression& expression, ExpressionKind kind) {
 bool CallsVolatileFunction(const Expression& expression) {
   return GetVolatility(expression) == Volatility::kVolatile ||
          std::ranges::any_of(expression.operands, CallsVolatileFunction);
+}
+
+bool HasSideEffects(const Expression& expression) {
+  return expression.has_side_effects || GetVolatility(expression) == Volatility::kVolatile ||
+         std::ranges::any_of(expression.operands, HasSideEffects);
+}
+
+bool CanEvaluateRepeatedly(const Expression& expression) {
+  return (!expression.has_side_effects || expression.operands.empty()) &&
+         GetVolatility(expression) != Volatility::kVolatile &&
+         std::ranges::all_of(expression.operands, CanEvaluateRepeatedly);
 }
 
 bool IsImmutable(const Expression& expression) {

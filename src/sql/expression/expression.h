@@ -81,6 +81,8 @@ struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
   // Set in a plan's copy of an identity column's default, whose nextval needs no privilege, as in PostgreSQL.
   bool is_identity_default = false;
+  // Set in a kSubquery whose query has Query::has_side_effects.
+  bool has_side_effects = false;
   Type type;
   int32_t detail = 0;
   std::vector<Expression> operands;
@@ -131,6 +133,10 @@ std::vector<Expression> MakeList(Items... items) {
 // Counts memory that the current statement holds until it ends. Throws 53200 beyond the work memory limit.
 void ChargeIntermediateBytes(size_t byte_count, ExecutionContext& context);
 
+// Call after a step that is much more expensive than reading a row. Throws 57014, and may yield. It does nothing during
+// a speculation, which must not suspend.
+void CheckForInterruptInExpression(ExecutionContext& context);
+
 const Value& EvaluateOperator(const Expression& expression, std::span<const Value> row, ExecutionContext& context);
 
 // The result is valid until `expression` is evaluated again or `row` changes.
@@ -168,9 +174,8 @@ void CheckResultRowSize(size_t string_bytes);
 void ProjectRow(std::span<const Expression> expressions, std::span<const Value> row, ExecutionContext& context,
                 Row& output);
 
-// Appends bytes whose memcmp order is that of `keys`.
-void AppendSortKey(std::span<const SortKey> keys, std::span<const Value> row, ExecutionContext& context,
-                   std::string& bytes);
+// Appends bytes whose memcmp order is that of `key`.
+void AppendSortKey(const SortKey& key, std::span<const Value> row, ExecutionContext& context, std::string& bytes);
 
 inline size_t GetAllocatedStringBytes(std::span<const Value> row) {
   size_t byte_count = 0;
@@ -209,7 +214,12 @@ void ReplaceNodes(Expression& expression, absl::FunctionRef<void(Expression&)> v
 void VisitAggregateInputs(Aggregate& aggregate, absl::FunctionRef<void(Expression&)> visit);
 
 bool ContainsKind(const Expression& expression, ExpressionKind kind);
+// Outside its subqueries. As in PostgreSQL, a subquery can be an index key or a join key whatever it calls.
 bool CallsVolatileFunction(const Expression& expression);
+// Also in its subqueries. Such an expression must not be dropped, nor bound twice.
+bool HasSideEffects(const Expression& expression);
+// Whether evaluating it or a copy again has no further side effect. A subquery without operands runs only once.
+bool CanEvaluateRepeatedly(const Expression& expression);
 // Whether the value depends only on the row.
 bool IsImmutable(const Expression& expression);
 // Whether the value is the same for all rows of one execution.

@@ -57,6 +57,8 @@ struct Scope {
   std::vector<ScopeEntry> entries;
   // Earlier entries are hidden: from ON, or from a subquery in FROM without LATERAL.
   size_t first_visible_entry = 0;
+  // Earlier entries may have the name of a new one, which the alias of its join will hide.
+  size_t first_conflicting_entry = 0;
   // The slots of this level that subqueries in its FROM have referred to.
   std::vector<Slot> lateral_slots;
   ClauseRules rules;

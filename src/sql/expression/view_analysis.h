@@ -37,11 +37,17 @@ struct ViewAnalysis {
     });
   }
 
+  // Call for each conversion of the string literal `text`, which is `constant` in the creator's `context`. BETWEEN and
+  // IN convert one literal several times. Throws 0A000 if no single text keeps all its values for every reader.
+  void RecordLiteral(int location, const std::string& text, Expression constant, const ValueContext& context);
+
   std::map<int, RelationUse> relations;
   std::map<int, TypeUse> user_types;
   // Those whose text depends on the catalog or on the time zone.
   std::map<int, Expression> constants;
-  // They expand each *, and remove the schemas from column names.
+  // The value of each string literal in each type that it has.
+  std::map<int, std::vector<Expression>> literal_values;
+  // They expand each *, remove the schemas from column names, and give a literal with several types its time zone.
   std::map<int, Replacement> replacements;
   std::set<Slot> used_slots;
   // The first slots of the tables whose primary key a GROUP BY relies on.

@@ -56,8 +56,10 @@ bool IsInfinite(TypeId type, int64_t value) { return value == GetInfinity(type, 
 const TimeZone& FindZone(const std::string& name) {
   thread_local std::optional<std::pair<std::string, TimeZone>> last_zone;
   if (last_zone && last_zone->first == name) return last_zone->second;
-  const bool is_offset = !name.empty() && (IsDigit(name[0]) || name[0] == '+' || name[0] == '-');
-  std::string full_name = is_offset ? "UTC" + name : name;
+  // In PostgreSQL, leading spaces or dots are the abbreviation of a POSIX zone, whose offset follows.
+  const std::string offset = name.substr(std::min(name.find_first_not_of(" \t\n\v\f\r."), name.size()));
+  const bool is_offset = !offset.empty() && (IsDigit(offset[0]) || offset[0] == '+' || offset[0] == '-');
+  std::string full_name = is_offset ? "UTC" + offset : name;
   for (const auto& [abbreviation, minutes] : kZoneAbbreviations) {
     if (EqualsIgnoringCase(abbreviation, name)) full_name = std::to_string(minutes / 60);
   }

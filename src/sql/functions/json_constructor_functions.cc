@@ -143,6 +143,7 @@ void AddJsonConstructorFunctions(FunctionList& list) {
   }
   list.push_back({kRowFunctionName, {kAnyType}, kJson, BuildRow, kStable, /*is_strict=*/false, /*is_variadic=*/true});
   list.push_back({"array_to_json", {kAnyArray}, kJson, ConvertToJson, kStable});
+  list.push_back({"array_to_json", {kAnyArray, kBoolean}, kJson});
 }
 
 }  // namespace hexad::sql

@@ -30,7 +30,8 @@ std::optional<TypeId> UnifyElementTypes(const Function& function, Types types) {
   for (size_t position = 0; position < types.size() && element_type; ++position) {
     const TypeId declared_type = GetDeclaredType(function, position);
     const TypeId type = types[position];
-    if (declared_type == kAnyEnum && !IsEnum(type)) return std::nullopt;
+    if (declared_type == kAnyEnum && !IsEnum(type) && (type != kUnknown || std::ranges::none_of(types, IsEnum)))
+      return std::nullopt;
     if (type == kUnknown || !IsPolymorphic(declared_type)) continue;
     // There are no arrays of arrays.
     if (declared_type == kAnyArray ? !IsArray(type) : IsArray(type) && has_array_argument) return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include "absl/strings/ascii.h"
 #include "sql/functions/characters.h"
+#include "sql/functions/regex_groups.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/syntax.h"
 #include "sql/types/array.h"
@@ -16,22 +17,38 @@ namespace {
 
 using enum TypeId;
 
-constexpr char kInvalidRegularExpression[] = "2201B";
-// A match cannot be interrupted, and takes time in proportion to the product of the two sizes at worst.
+// A match takes time in proportion to the product of the two sizes at worst, and one call of RE2 cannot be interrupted.
 constexpr size_t kMaxMatchSteps = size_t{1} << 28;
-// Each step also copies the extents of the parenthesized parts.
-constexpr size_t kFreeGroupCount = 10;
+constexpr size_t kStepsPerInterruptCheck = size_t{1} << 14;
 
-[[noreturn]] void ThrowMatchTooComplex() {
-  throw Error(sql_state::kProgramLimitExceeded, "pattern match exceeds the limit of {} steps", kMaxMatchSteps);
-}
+// Limits the work of one match, and lets it be interrupted.
+class StepCounter {
+ public:
+  explicit StepCounter(ExecutionContext& context) : context_(context) {}
+
+  // Throws 54000 or 57014, and may yield.
+  void AddSteps(size_t step_count) {
+    step_count_ += step_count;
+    if (step_count_ < next_check_count_) return;
+    if (step_count_ > kMaxMatchSteps) {
+      throw Error(sql_state::kProgramLimitExceeded, "pattern match exceeds the limit of {} steps", kMaxMatchSteps);
+    }
+    next_check_count_ = step_count_ + kStepsPerInterruptCheck;
+    CheckForInterruptInExpression(context_);
+  }
+
+ private:
+  ExecutionContext& context_;
+  size_t step_count_ = 0;
+  size_t next_check_count_ = kStepsPerInterruptCheck;
+};
 
 // After a mismatch, only the last % needs to consume one more character.
-bool MatchesLike(std::string_view text, std::string_view pattern, bool ignores_case) {
+bool MatchesLike(std::string_view text, std::string_view pattern, bool ignores_case, StepCounter steps) {
   std::optional<std::string_view> retry_pattern;
   std::string_view retry_text;
-  for (size_t step_count = 0; !text.empty(); ++step_count) {
-    if (step_count == kMaxMatchSteps) ThrowMatchTooComplex();
+  while (!text.empty()) {
+    steps.AddSteps(1);
     if (ConsumeCharacter(pattern, '%')) {
       if (pattern.empty()) return true;
       retry_pattern = pattern;
@@ -62,7 +79,8 @@ bool MatchesLike(std::string_view text, std::string_view pattern, bool ignores_c
 
 template <bool IgnoresCase, bool Expected>
 Value ApplyLike(const Arguments& arguments) {
-  return ConvertBoolean(MatchesLike(arguments.GetText(0), arguments.GetText(1), IgnoresCase) == Expected);
+  return ConvertBoolean(
+      MatchesLike(arguments.GetText(0), arguments.GetText(1), IgnoresCase, StepCounter(arguments.context)) == Expected);
 }
 
 // Rewrites the pattern of LIKE ... ESCAPE to use the backslash.
@@ -81,117 +99,100 @@ Value ReplaceEscapeCharacter(const Arguments& arguments) {
   return result;
 }
 
-// `letter` follows a backslash.
-std::string TranslateEscape(char letter, bool is_in_brackets) {
-  if (letter == 's') return is_in_brackets ? "[:space:]" : "[[:space:]]";
-  if (letter == 'S') return is_in_brackets ? "[:^space:]" : "[^[:space:]]";
-  if (!is_in_brackets && (letter == 'y' || letter == 'Y')) return letter == 'y' ? "\\b" : "\\B";
-  if (!is_in_brackets && (letter == 'A' || letter == 'Z')) return letter == 'A' ? "\\A" : "\\z";
-  if (absl::ascii_isalnum(letter) && std::string_view("dDwWafnrtv").find(letter) == std::string_view::npos) {
-    RejectFeature(fmt::format("\\{} in a regular expression", letter));
+// Immutable.
+class Regex {
+ public:
+  Regex(std::string_view pattern, RegexOptions options) : Regex(ParseRegex(pattern, options), options.needs_extent) {}
+
+  [[nodiscard]] size_t GetGroupCount() const { return group_count_; }
+
+  [[nodiscard]] bool HasMatch(std::string_view text, ExecutionContext& context) const {
+    if (can_split_characters_) return FindMatch(text, 0, context).has_value();
+    CountSearchSteps(text, context);
+    return RE2::PartialMatch(text, matcher_);
   }
-  return absl::ascii_isascii(letter) ? std::string{'\\', letter} : std::string{letter};
-}
 
-struct RegexOptions {
-  bool ignores_case = false;
-  // The caller uses the extent of the match, which for a non-greedy quantifier follows other rules in PostgreSQL.
-  bool needs_extent = false;
-
-  bool operator==(const RegexOptions&) const = default;
-};
-
-// From PostgreSQL's syntax to RE2's.
-std::string TranslateRegex(std::string_view pattern, RegexOptions options) {
-  RejectFeatureIf(pattern.starts_with("***"), "a director prefix in a regular expression");
-  std::string result;
-  if (pattern.starts_with("(?i)")) {
-    result = "(?i)";
-    options.ignores_case = true;
-    pattern.remove_prefix(result.size());
-  }
-  RejectFeatureIf(options.ignores_case && !std::ranges::all_of(pattern, absl::ascii_isascii),
-                  "a case-insensitive regular expression with characters other than ASCII");
-  // Of the first item in the open brackets.
-  std::optional<size_t> bracket_start;
-  for (size_t index = 0; index < pattern.size(); ++index) {
-    const std::string_view rest = pattern.substr(index);
-    if (rest[0] == '\\' && rest.size() > 1) {
-      result += TranslateEscape(pattern[++index], bracket_start.has_value());
-      continue;
+  // The first one from `offset` on.
+  std::optional<std::string_view> FindMatch(std::string_view text, size_t offset, ExecutionContext& context) const {
+    for (re2::StringPiece match;; ++offset) {
+      CountSearchSteps(text.substr(offset), context);
+      if (!matcher_.Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1)) return std::nullopt;
+      offset = match.data() - text.data();
+      if (offset == text.size() || IsCharacterStart(text[offset])) return std::string_view(match);
     }
-    size_t size = 1;
-    if (bracket_start) {
-      RejectFeatureIf(
-          rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") || rest.starts_with("[:>"),
-          "a collating element or a word constraint in a regular expression");
-      if (rest.starts_with("[:")) size = std::min(rest.find(":]"), rest.size() - 2) + 2;
-      if (rest[0] == ']' && index > *bracket_start) bracket_start.reset();
-    } else if (rest[0] == '[') {
-      bracket_start = index + (rest.starts_with("[^") ? 2 : 1);
-    } else if (rest.starts_with("(?")) {
-      RejectFeatureIf(!rest.starts_with("(?:"), "lookaround or an embedded option in a regular expression");
-      size = 3;
-    } else if (options.needs_extent && StartsWithAny(rest, "*+?}") && rest.substr(1).starts_with('?')) {
-      RejectFeature("a non-greedy quantifier in a function that returns or replaces the match");
-    }
-    result += rest.substr(0, size);
-    index += size - 1;
   }
-  return result;
-}
 
-// The result is valid until the thread's next call, so the caller must not suspend.
-const RE2& CompileRegex(const std::string& pattern, RegexOptions options, size_t text_bytes) {
-  struct Entry {
-    std::string pattern;
-    RegexOptions options;
-    std::unique_ptr<RE2> regex;
-  };
-  constexpr size_t kCachedRegexCount = 8;
-  constexpr int64_t kMaxRegexBytes = 1 << 20;
-  thread_local std::array<Entry, kCachedRegexCount> cache;
-  thread_local size_t compilation_count = 0;
-  auto* entry = std::ranges::find_if(cache, [&](const Entry& item) {
-    return item.regex != nullptr && item.options == options && item.pattern == pattern;
-  });
-  if (entry == cache.end()) {
+  // As RegexGroupFinder::FindGroups. `groups` has one item, or else one more for each group.
+  void FindGroups(std::string_view text, std::span<std::string_view> groups, ExecutionContext& context) const {
+    if (groups.size() == 1) return;
+    StepCounter steps(context);
+    group_finder_->FindGroups(text, groups, [&steps](size_t step_count) { steps.AddSteps(step_count); });
+  }
+
+ private:
+  Regex(RegexSyntax syntax, bool needs_groups)
+      : matcher_(FormatForRe2(syntax.root), MakeSettings()),
+        can_split_characters_(matcher_.pattern().find("\\B") != std::string::npos),
+        group_count_(syntax.group_count) {
+    if (!matcher_.ok()) {
+      throw Error(kInvalidRegularExpression, "invalid regular expression: {}", TruncateText(matcher_.error(), 200));
+    }
+    if (needs_groups && group_count_ > 0) group_finder_.emplace(std::move(syntax.root));
+  }
+
+  static RE2::Options MakeSettings() {
+    constexpr int64_t kMaxRegexBytes = 1 << 20;
     RE2::Options settings(RE2::Quiet);
     settings.set_max_mem(kMaxRegexBytes);
     settings.set_longest_match(true);
-    settings.set_dot_nl(true);
-    settings.set_case_sensitive(!options.ignores_case);
-    auto regex = std::make_unique<RE2>(TranslateRegex(pattern, options), settings);
-    if (!regex->ok()) {
-      throw Error(kInvalidRegularExpression, "invalid regular expression: {}", TruncateText(regex->error(), 200));
-    }
-    entry = &cache[compilation_count++ % kCachedRegexCount];
-    *entry = {pattern, options, std::move(regex)};
+    return settings;
   }
-  if (text_bytes * entry->regex->ProgramSize() > kMaxMatchSteps) ThrowMatchTooComplex();
-  return *entry->regex;
+
+  void CountSearchSteps(std::string_view text, ExecutionContext& context) const {
+    StepCounter(context).AddSteps(text.size() * matcher_.ProgramSize());
+  }
+
+  RE2 matcher_;
+  // For RE2 there is no word boundary between two bytes of one character, so it finds an empty match there.
+  bool can_split_characters_;
+  size_t group_count_;
+  std::optional<RegexGroupFinder> group_finder_;
+};
+
+// Compiles argument 1. Another session can evict it from the thread's cache while the caller yields.
+std::shared_ptr<const Regex> CompileRegex(const Arguments& arguments, RegexOptions options) {
+  struct Entry {
+    std::string pattern;
+    RegexOptions options;
+    std::shared_ptr<const Regex> regex;
+  };
+  constexpr size_t kCachedRegexCount = 8;
+  thread_local std::array<Entry, kCachedRegexCount> cache;
+  thread_local size_t compilation_count = 0;
+  const std::string& pattern = arguments.GetText(1);
+  for (const Entry& entry : cache) {
+    if (entry.regex != nullptr && entry.options == options && entry.pattern == pattern) return entry.regex;
+  }
+  auto regex = std::make_shared<const Regex>(pattern, options);
+  cache[compilation_count++ % kCachedRegexCount] = {pattern, options, regex};
+  CheckForInterruptInExpression(arguments.context);
+  return regex;
 }
 
 template <bool IgnoresCase, bool NeedsExtent>
 void CheckRegex(const Expression& call) {
-  if (const std::string* pattern = FindConstantText(call, 1)) TranslateRegex(*pattern, {IgnoresCase, NeedsExtent});
+  try {
+    if (const std::string* pattern = FindConstantText(call, 1)) ParseRegex(*pattern, {IgnoresCase, NeedsExtent});
+  } catch (const Error& error) {
+    // As in PostgreSQL, an invalid pattern fails only when it is used.
+    if (error.sql_state != std::string_view(kInvalidRegularExpression)) throw;
+  }
 }
 
 template <bool IgnoresCase, bool Expected>
 Value ApplyRegex(const Arguments& arguments) {
-  const std::string& text = arguments.GetText(0);
-  const RE2& regex = CompileRegex(arguments.GetText(1), {.ignores_case = IgnoresCase}, text.size());
-  return ConvertBoolean(RE2::PartialMatch(text, regex) == Expected);
-}
-
-// The first parenthesized part of the match, or else all of it.
-Value ExtractMatch(const Arguments& arguments) {
-  const std::string& text = arguments.GetText(0);
-  const RE2& regex = CompileRegex(arguments.GetText(1), {.needs_extent = true}, text.size());
-  const int group = std::min(regex.NumberOfCapturingGroups(), 1);
-  std::array<re2::StringPiece, 2> groups;
-  if (!regex.Match(text, 0, text.size(), RE2::UNANCHORED, groups.data(), group + 1)) return {};
-  return groups[group].data() == nullptr ? Value() : Value(std::string(groups[group]));
+  const std::shared_ptr<const Regex> regex = CompileRegex(arguments, {.ignores_case = IgnoresCase});
+  return ConvertBoolean(regex->HasMatch(arguments.GetText(0), arguments.context) == Expected);
 }
 
 void CheckFlags(std::string_view flags) {
@@ -207,12 +208,12 @@ void CheckRegexAndFlags(const Expression& call) {
   ignores_case ? CheckRegex<true, true>(call) : CheckRegex<false, true>(call);
 }
 
-void AppendReplacement(std::string_view replacement, std::span<const re2::StringPiece> groups, std::string& output) {
+void AppendReplacement(std::string_view replacement, std::span<const std::string_view> groups, std::string& output) {
   for (size_t index = 0; index < replacement.size(); ++index) {
     const char next = replacement[index] == '\\' && index + 1 < replacement.size() ? replacement[index + 1] : '\0';
     if (next == '&' || (next >= '1' && next <= '9')) {
       const size_t group = next == '&' ? 0 : next - '0';
-      if (group < groups.size()) output += std::string_view(groups[group]);
+      if (group < groups.size()) output += groups[group];
       ++index;
     } else {
       output += replacement[next == '\\' ? ++index : index];
@@ -229,37 +230,56 @@ std::string_view GetFlags(const Arguments& arguments, size_t index) {
 
 bool IsGlobal(std::string_view flags) { return flags.find('g') != std::string_view::npos; }
 
-// Passes the first match of argument 1 in argument 0, or every match, and then its parenthesized parts.
-void VisitMatches(const Arguments& arguments, std::string_view flags, bool is_global,
-                  absl::FunctionRef<void(std::span<const re2::StringPiece> groups)> visit) {
+// Passes the first match of argument 1 in argument 0, or every match, and then its parenthesized parts if
+// `needs_groups`.
+void VisitMatches(const Arguments& arguments, std::string_view flags, bool is_global, bool needs_groups,
+                  absl::FunctionRef<void(std::span<const std::string_view> groups)> visit) {
   const std::string_view text = arguments.GetText(0);
-  const RegexOptions options{.ignores_case = flags.find('i') != std::string_view::npos, .needs_extent = true};
-  std::vector<re2::StringPiece> groups;
+  const std::shared_ptr<const Regex> regex =
+      CompileRegex(arguments, {.ignores_case = flags.find('i') != std::string_view::npos, .needs_extent = true});
+  std::vector<std::string_view> groups(needs_groups ? regex->GetGroupCount() + 1 : 1);
   for (size_t offset = 0; offset <= text.size();) {
-    const RE2& regex = CompileRegex(arguments.GetText(1), options, text.size());
-    groups.resize(regex.NumberOfCapturingGroups() + 1);
-    if (text.size() * regex.ProgramSize() * groups.size() > kMaxMatchSteps * kFreeGroupCount) ThrowMatchTooComplex();
-    if (!regex.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(), static_cast<int>(groups.size()))) break;
+    const std::optional<std::string_view> match = regex->FindMatch(text, offset, arguments.context);
+    if (!match) break;
+    groups[0] = *match;
+    regex->FindGroups(text, groups, arguments.context);
     visit(groups);
     if (!is_global) break;
-    offset = groups[0].data() - text.data() + groups[0].size();
-    if (std::string_view rest = text.substr(offset); groups[0].empty()) {
+    offset = match->data() - text.data() + match->size();
+    if (std::string_view rest = text.substr(offset); match->empty()) {
       offset += rest.empty() ? 1 : TakeCharacter(rest).size();
     }
-    arguments.context.transaction.CheckForInterruptAfterWait();
+    CheckForInterruptInExpression(arguments.context);
   }
+}
+
+// The first parenthesized part of the match, or else all of it.
+Value ExtractMatch(const Arguments& arguments) {
+  Value result;
+  VisitMatches(arguments, "", /*is_global=*/false, /*needs_groups=*/true,
+               [&](std::span<const std::string_view> groups) {
+                 if (const std::string_view part = groups[groups.size() > 1 ? 1 : 0]; part.data() != nullptr)
+                   result = std::string(part);
+               });
+  return result;
+}
+
+bool HasGroupReference(std::string_view replacement) {
+  return std::ranges::adjacent_find(
+             replacement, [](char left, char right) { return left == '\\' && IsDigit(right); }) != replacement.end();
 }
 
 Value ReplaceMatches(const Arguments& arguments) {
   const std::string_view flags = GetFlags(arguments, 3);
   std::string_view rest = arguments.GetText(0);
   std::string result;
-  VisitMatches(arguments, flags, IsGlobal(flags), [&](std::span<const re2::StringPiece> groups) {
-    const size_t start = groups[0].data() - rest.data();
-    result += rest.substr(0, start);
-    AppendReplacement(arguments.GetText(2), groups, result);
-    rest.remove_prefix(start + groups[0].size());
-  });
+  VisitMatches(arguments, flags, IsGlobal(flags), HasGroupReference(arguments.GetText(2)),
+               [&](std::span<const std::string_view> groups) {
+                 const size_t start = groups[0].data() - rest.data();
+                 result += rest.substr(0, start);
+                 AppendReplacement(arguments.GetText(2), groups, result);
+                 rest.remove_prefix(start + groups[0].size());
+               });
   result += rest;
   CheckValueSize(result.size());
   return result;
@@ -276,9 +296,9 @@ std::string_view GetFlagsWithoutGlobal(const Arguments& arguments) {
 std::vector<Value> ListMatches(const Arguments& arguments, std::string_view flags) {
   std::vector<Value> matches;
   size_t total_bytes = 0;
-  VisitMatches(arguments, flags, IsGlobal(flags), [&](std::span<const re2::StringPiece> groups) {
+  VisitMatches(arguments, flags, IsGlobal(flags), /*needs_groups=*/true, [&](std::span<const std::string_view> groups) {
     std::vector<Value> parts;
-    for (const re2::StringPiece group : groups.subspan(groups.size() > 1 ? 1 : 0)) {
+    for (const std::string_view group : groups.subspan(groups.size() > 1 ? 1 : 0)) {
       CheckValueSize(total_bytes += sizeof(uint32_t) + group.size());
       parts.push_back(group.data() == nullptr ? Value() : Value(std::string(group)));
     }
@@ -300,8 +320,8 @@ std::unique_ptr<RowGenerator> GenerateMatches(const Arguments& arguments) {
 std::vector<Value> SplitAtMatches(const Arguments& arguments) {
   std::string_view rest = arguments.GetText(0);
   std::vector<Value> parts;
-  VisitMatches(arguments, GetFlagsWithoutGlobal(arguments), /*is_global=*/true,
-               [&](std::span<const re2::StringPiece> groups) {
+  VisitMatches(arguments, GetFlagsWithoutGlobal(arguments), /*is_global=*/true, /*needs_groups=*/false,
+               [&](std::span<const std::string_view> groups) {
                  const size_t start = groups[0].data() - rest.data();
                  if (groups[0].empty() && (start == 0 || start == rest.size())) return;
                  CheckValueSize(parts.size() * sizeof(uint32_t));

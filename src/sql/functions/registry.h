@@ -24,6 +24,8 @@ inline constexpr TypeId kAnyEnum{3500};
 // There are no composite values, so a whole row is an argument only as a json, which this function makes. Its operands
 // are a value that is NULL if the row is, and then the name and the value of each column.
 inline constexpr std::string_view kRowFunctionName = "ROW";
+// NULLIF of a date or a timestamp, and a timestamptz.
+inline constexpr std::string_view kLocalTimeNullIfName = "NULLIF OF LOCAL TIME";
 
 // The values of one call, converted to the signature's types.
 struct Arguments {

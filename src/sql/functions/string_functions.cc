@@ -202,11 +202,8 @@ Value StartsWith(const Arguments& arguments) {
 }
 
 Value GetFirstCodePoint(const Arguments& arguments) {
-  const auto* const bytes = reinterpret_cast<const uint8_t*>(arguments.GetText(0).c_str());
-  UChar32 code_point = 0;
-  size_t offset = 0;
-  U8_NEXT_UNSAFE(bytes, offset, code_point);
-  return int64_t{code_point};
+  std::string_view text = arguments.GetText(0);
+  return text.empty() ? int64_t{0} : int64_t{TakeCodePoint(text)};
 }
 
 Value EncodeCodePoint(const Arguments& arguments) {

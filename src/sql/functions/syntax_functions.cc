@@ -18,6 +18,14 @@ Value IsDistinct(const Arguments& arguments) { return ConvertBoolean(!AreEqual(a
 
 Value ReplaceEqualByNull(const Arguments& arguments) { return AreEqual(arguments) ? Value() : arguments[0]; }
 
+Value ReplaceEqualLocalTimeByNull(const Arguments& arguments) {
+  if (IsNull(arguments[0]) || IsNull(arguments[1])) return arguments[0];
+  Value instant = arguments[0];
+  CastValue(arguments.GetType(0), {TypeId::kTimestampTz}, CastContext::kImplicit, arguments.context.GetValueContext(),
+            instant);
+  return std::get<int64_t>(instant) == arguments.GetInteger(1) ? Value() : arguments[0];
+}
+
 template <bool IsGreatest>
 Value FindExtreme(const Arguments& arguments) {
   const Value* extreme = arguments.values.front();
@@ -82,6 +90,10 @@ void AddSyntaxFunctions(FunctionList& list) {
   const size_t first_index = list.size();
   list.push_back({"IS DISTINCT FROM", {kAnyElement, kAnyElement}, kBoolean, IsDistinct});
   list.push_back({"NULLIF", {kAnyElement, kAnyElement}, kAnyElement, ReplaceEqualByNull});
+  for (const TypeId type : {kDate, kTimestamp}) {
+    list.push_back(
+        {kLocalTimeNullIfName, {type, kTimestampTz}, type, ReplaceEqualLocalTimeByNull, Volatility::kStable});
+  }
   list.push_back({"IS TRUE", {kBoolean}, kBoolean, TestBoolean<IsTrue, true>});
   list.push_back({"IS NOT TRUE", {kBoolean}, kBoolean, TestBoolean<IsTrue, false>});
   list.push_back({"IS FALSE", {kBoolean}, kBoolean, TestBoolean<IsFalse, true>});

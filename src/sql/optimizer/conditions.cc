@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "sql/expression/coercion.h"
+#include "sql/parser/query_shape.h"
 
 namespace hexad::sql {
 namespace {
@@ -23,35 +24,67 @@ size_t CountNodes(const Expression& expression) {
   return node_count;
 }
 
-void PushIntoQuery(Expression condition, SlotRange slots, Query& query) {
+size_t ComputeDepth(const Expression& expression) {
+  size_t operand_depth = 0;
+  for (const Expression& operand : expression.operands) operand_depth = std::max(operand_depth, ComputeDepth(operand));
+  return operand_depth + 1;
+}
+
+// The depth of `filter` does not grow with the number of calls.
+void AddConjunct(Expression condition, std::optional<Expression>& filter) {
+  if (!filter) {
+    filter = std::move(condition);
+    return;
+  }
+  if (filter->kind != kAnd) filter = MakeExpression(kAnd, {TypeId::kBoolean}, 0, std::move(*filter));
+  filter->operands.push_back(std::move(condition));
+}
+
+void PushIntoQuery(const Expression& condition, SlotRange slots, Query& query, size_t& node_budget) {
   if (query.limit || query.offset || query.has_distinct_on || !query.windows.empty() || !query.set_functions.empty() ||
       query.write)
     return;
-  bool is_safe = true;
-  size_t added_node_count = 0;
-  ReplaceNodes(condition, [&](Expression& node) {
-    if (node.kind != kColumn || !is_safe) return;
-    const Expression& output = query.outputs[node.detail - slots.first];
-    added_node_count += CountNodes(output) - 1;
-    is_safe =
-        added_node_count <= kMaxSubstitutedNodes && !CallsVolatileFunction(output) && !ContainsKind(output, kSubquery);
-    if (!is_safe) return;
-    // The reference may have been relabeled to a wider type.
-    const Type type = node.type;
-    node = output;
-    if (node.operands.empty()) node.type = type;
-    if (node.type.id != type.id) node = MakeExpression(kCast, {type.id}, CastContext::kImplicit, std::move(node));
+  std::optional<Expression> copy = SubstituteDefinitions(condition, [&](const Expression& node) {
+    return node.kind == kColumn ? &query.outputs[node.detail - slots.first] : nullptr;
   });
-  // Without group keys there is a group even if no row passes WHERE.
-  const bool needs_groups = query.is_grouped && (query.group_keys.empty() || ContainsKind(condition, kAggregate) ||
-                                                 ContainsKind(condition, kComputedColumn));
-  if (!is_safe || needs_groups) return;
-  query.filter = query.filter
-                     ? MakeExpression(kAnd, {TypeId::kBoolean}, 0, std::move(*query.filter), std::move(condition))
-                     : std::move(condition);
+  if (copy && TryChargeNodes(*copy, node_budget))
+    AddConjunct(std::move(*copy), query.is_grouped ? query.having : query.filter);
 }
 
 }  // namespace
+
+bool CanSubstitute(const Expression& definition) {
+  return CountNodes(definition) <= kMaxSubstitutedNodes + 1 && !CallsVolatileFunction(definition) &&
+         !ContainsKind(definition, kSubquery);
+}
+
+std::optional<Expression> SubstituteDefinitions(
+    Expression condition, absl::FunctionRef<const Expression*(const Expression&)> find_definition) {
+  bool is_safe = true;
+  size_t added_node_count = 0;
+  ReplaceNodes(condition, [&](Expression& node) {
+    const Expression* const definition = is_safe ? find_definition(node) : nullptr;
+    if (definition == nullptr) return;
+    added_node_count += CountNodes(*definition) - 1;
+    is_safe = added_node_count <= kMaxSubstitutedNodes && CanSubstitute(*definition);
+    if (!is_safe) return;
+    // The reference may have been relabeled to a wider type.
+    const Type type = node.type;
+    node = *definition;
+    if (node.operands.empty()) node.type = type;
+    if (node.type.id != type.id) node = MakeExpression(kCast, {type.id}, CastContext::kImplicit, std::move(node));
+  });
+  // The passes over an expression recurse without a check, and each nested query substitutes again.
+  if (!is_safe || (added_node_count > 0 && ComputeDepth(condition) > kMaxQueryDepth)) return std::nullopt;
+  return condition;
+}
+
+bool TryChargeNodes(const Expression& copy, size_t& node_budget) {
+  const size_t node_count = CountNodes(copy);
+  if (node_count > node_budget) return false;
+  node_budget -= node_count;
+  return true;
+}
 
 void AppendConjuncts(std::optional<Expression> filter, std::vector<Expression>& conditions) {
   if (!filter) return;
@@ -153,11 +186,29 @@ void InferEqualities(std::vector<Expression>& conditions) {
   std::ranges::move(inferred_conditions, std::back_inserter(conditions));
 }
 
-void PushDownCondition(const Expression& condition, Source& source) {
-  if (ContainsKind(condition, kSubquery)) return;
+void PushDownCondition(const Expression& condition, Source& source, size_t& node_budget) {
+  if (source.blocks_pushdown || ContainsKind(condition, kSubquery)) return;
   // A long list is not copied for each operand of a long UNION.
   if (source.queries.size() > 1 && CountNodes(condition) > kMaxSubstitutedNodes) return;
-  for (const std::unique_ptr<Query>& query : source.queries) PushIntoQuery(condition, source.slots, *query);
+  for (const std::unique_ptr<Query>& query : source.queries)
+    PushIntoQuery(condition, source.slots, *query, node_budget);
+}
+
+void MoveHavingConditionsToFilter(Query& query) {
+  // Without group keys there is a group even if no row passes WHERE.
+  if (query.group_keys.empty() || !query.having) return;
+  const auto find_group_key = [&query](const Expression& node) -> const Expression* {
+    if (node.kind != kComputedColumn) return nullptr;
+    return &query.group_keys[std::ranges::find(query.group_key_slots, node.detail) - query.group_key_slots.begin()];
+  };
+  std::vector<Expression> conditions;
+  AppendConjuncts(std::exchange(query.having, std::nullopt), conditions);
+  for (Expression& condition : conditions) {
+    const bool needs_group =
+        ContainsKind(condition, kAggregate) || ContainsKind(condition, kSubquery) || CallsVolatileFunction(condition);
+    std::optional<Expression> copy = needs_group ? std::nullopt : SubstituteDefinitions(condition, find_group_key);
+    copy ? AddConjunct(std::move(*copy), query.filter) : AddConjunct(std::move(condition), query.having);
+  }
 }
 
 bool RejectsNulls(const Expression& condition, SlotRange slots) {

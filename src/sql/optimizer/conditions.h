@@ -28,9 +28,21 @@ JoinKeys FindJoinKeys(std::vector<Expression> conditions, const SlotSet& slots, 
 // For a = b and a = 5, appends b = 5.
 void InferEqualities(std::vector<Expression>& conditions);
 
+// Whether a copy of `definition` may replace a reference to it: it is small, and has no side effect or subquery.
+bool CanSubstitute(const Expression& definition);
+// Replaces each node for which `find_definition` returns an expression. Returns std::nullopt unless CanSubstitute
+// allows them all, and the result is neither too large nor too deep.
+std::optional<Expression> SubstituteDefinitions(
+    Expression condition, absl::FunctionRef<const Expression*(const Expression&)> find_definition);
+// Subtracts the nodes of `copy` from `node_budget`, unless they exceed it.
+bool TryChargeNodes(const Expression& copy, size_t& node_budget);
+
 // Adds a copy of `condition`, which reads only the slots of `source`, to the queries of that source where it changes no
-// other row.
-void PushDownCondition(const Expression& condition, Source& source);
+// other row. Each copy is charged to `node_budget`.
+void PushDownCondition(const Expression& condition, Source& source, size_t& node_budget);
+
+// As PostgreSQL does, moves the conditions of HAVING that need no group to WHERE.
+void MoveHavingConditionsToFilter(Query& query);
 
 // Whether `condition` cannot be true if all of `slots` are NULL.
 bool RejectsNulls(const Expression& condition, SlotRange slots);

@@ -347,14 +347,19 @@ class JoinPlanner {
     if (keys.build.empty() && direct.row_limit_slot) return {MakeScan(std::move(direct)), is_ordered};
     // Without keys, scanning the table again costs no more than the stored rows do, up to a constant factor.
     const bool is_optional = keys.build.empty() && unit.IsStoredTable();
-    NodePointer first_pass = unit.IsStoredTable() ? MakeScan(DescribeScan(unit, list, false)) : nullptr;
+    // A first pass would evaluate the local conditions twice for each row, and the probe keys for each row.
+    const bool can_repeat_conditions = std::ranges::all_of(
+        list, [this](size_t index) { return CanEvaluateRepeatedly(conditions_[index].expression); });
+    NodePointer first_pass = unit.IsStoredTable() && (can_repeat_conditions || is_optional)
+                                 ? MakeScan(DescribeScan(unit, list, false))
+                                 : nullptr;
     return {MakeHashLookup(MakeScan(DescribeScan(unit, local_list, false)), std::move(keys), std::move(first_pass),
                            is_optional)};
   }
 
   NodePointer BuildSourceAccess(const Unit& unit, const ConditionList& list, JoinRequest request) {
     auto [local_list, dependent_list] = SplitConditions(list, unit);
-    for (const size_t index : local_list) PushDownCondition(conditions_[index].expression, *unit.source);
+    for (const size_t index : local_list) optimizer_.PushDownCondition(conditions_[index].expression, *unit.source);
     const bool is_stored =
         request.is_repeated && !unit.is_lateral && !(unit.source->is_self_reference && dependent_list.empty());
     request.is_repeated = request_.is_repeated || unit.is_lateral;

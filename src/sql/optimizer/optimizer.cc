@@ -79,12 +79,32 @@ bool ProvidesOrder(std::span<const SortKey> keys, const Query& query) {
              query.order, keys.first(query.order.size()), [&](const OutputOrder& item, const SortKey& key) {
                return item.is_descending == key.is_descending && item.are_nulls_first == key.are_nulls_first &&
                       AreExpressionsEqual(query.outputs[item.output], key.expression) &&
-                      !CallsVolatileFunction(key.expression);
+                      !HasSideEffects(key.expression);
              });
 }
 
 Expression MakeNotNullTest(const Expression& operand) {
   return MakeExpression(kNot, {TypeId::kBoolean}, 0, MakeExpression(kIsNull, {TypeId::kBoolean}, 0, operand));
+}
+
+bool ReadsSetFunction(const Expression& expression, const SlotSet& function_slots) {
+  return (expression.kind == kComputedColumn && function_slots.Contains(expression.detail)) ||
+         std::ranges::any_of(expression.operands,
+                             [&](const Expression& operand) { return ReadsSetFunction(operand, function_slots); });
+}
+
+// Constant folding can remove the last use of a call, as in NULL + generate_series(1, 3).
+void DropUnusedSetFunctions(Query& query) {
+  if (query.set_functions.empty()) return;
+  std::vector<Slot> slots;
+  for (const Expression& output : query.outputs) {
+    VisitNodes(output, [&slots](const Expression& node) {
+      if (node.kind == kComputedColumn) slots.push_back(node.detail);
+    });
+  }
+  const SlotSet used_slots(std::move(slots));
+  std::erase_if(query.set_functions,
+                [&](const SetFunction& function) { return (used_slots & SlotSet(function.slots)).IsEmpty(); });
 }
 
 }  // namespace
@@ -129,6 +149,11 @@ void Optimizer::InlineCte(Source& source) {
   source.queries.push_back(std::move(statement_.ctes[source.cte].query));
 }
 
+void Optimizer::PushDownCondition(const Expression& condition, Source& source) {
+  GetContext().transaction.CheckForInterrupt();
+  sql::PushDownCondition(condition, source, copied_node_budget_);
+}
+
 void Optimizer::FoldQuery(Query& query) {
   ExecutionContext& context = *program_.context;
   const auto fold = [&context](Expression& expression) { FoldConstants(expression, context); };
@@ -138,10 +163,13 @@ void Optimizer::FoldQuery(Query& query) {
   for (Aggregate& aggregate : query.aggregates) VisitAggregateInputs(aggregate, fold);
   VisitExpressionsAfterGrouping(query, fold);
   if (query.write) std::ranges::for_each(query.write->assignments, fold, &Assignment::value);
+  DropUnusedSetFunctions(query);
 }
 
 NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeated) {
   program_.stack_guard.CheckDepth();
+  HoistOutputs(query);
+  MoveHavingConditionsToFilter(query);
   FoldQuery(query);
   LockPlan locks(query);
   const bool has_limit = query.limit || query.offset;
@@ -167,7 +195,7 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
         plan_window_sort = MakeCopyPlanner(
             query, [order](NodePointer input, Query&) { return MakeSort(std::move(input), {.keys = order}); });
       }
-    } else if (query.distinct_outputs.empty() || std::ranges::none_of(query.outputs, CallsVolatileFunction)) {
+    } else if (query.distinct_outputs.empty() || std::ranges::none_of(query.outputs, HasSideEffects)) {
       for (const OutputOrder& item : query.order)
         order.push_back({query.outputs[item.output], item.is_descending, item.are_nulls_first});
       if (query.limit && std::ranges::all_of(order, IsByColumn)) {
@@ -189,6 +217,8 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
   NodePointer root = PlanOutputs(
       std::move(plan), query, slots, bounds_sort ? std::optional(bound_slot) : std::nullopt, [&](NodePointer rows) {
         if (query.locks_rows) rows = MakeLock(std::move(rows), std::move(locks.tables), std::move(locks.rechecks));
+        // A write reads all its rows, so it takes the same locks whether or not it reads ahead.
+        rows->has_side_effects |= query.locks_rows && !statement_.writes_rows;
         return query.write ? MakeWrite(std::move(rows), std::move(*query.write)) : std::move(rows);
       });
   if (has_limit) root = MakeLimit(std::move(root), std::move(limit));
@@ -196,16 +226,25 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
 }
 
 // As in PostgreSQL, an output that has an effect is computed after the sort, for the rows that LIMIT reads, and every
-// output after the locks.
+// output after the locks. Set-returning functions follow an ORDER BY and its DISTINCT ON, unless a key needs them.
 NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const Slot> slots,
                                    std::optional<Slot> bound_slot,
                                    absl::FunctionRef<NodePointer(NodePointer)> lock_rows) {
   NodePointer root = std::move(input.root);
-  const bool has_set_functions = !query.set_functions.empty();
-  if (has_set_functions) {
+  SlotSet function_slots;
+  for (const SetFunction& function : query.set_functions) function_slots |= SlotSet(function.slots);
+  const auto reads_set_function = [&](size_t output) {
+    return !function_slots.IsEmpty() && ReadsSetFunction(query.outputs[output], function_slots);
+  };
+  const bool has_late_set_functions = !query.set_functions.empty() && query.has_order_clause &&
+                                      std::ranges::none_of(query.order, reads_set_function, &OutputOrder::output) &&
+                                      std::ranges::none_of(query.distinct_outputs, reads_set_function);
+  const bool has_early_set_functions = !query.set_functions.empty() && !has_late_set_functions;
+  const auto join_set_functions = [&] {
     root = MakeJoin(std::move(root), MakeSetFunctions(std::move(query.set_functions), std::nullopt), JoinKind::kInner,
                     /*is_batched=*/false);
-  }
+  };
+  if (has_early_set_functions) join_set_functions();
   const bool needs_sort = !query.order.empty() && !input.is_ordered;
   const bool changes_rows = query.locks_rows || query.write;
   std::vector<SlotAssignment> early_outputs;
@@ -214,9 +253,9 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
     Expression& output = query.outputs[index];
     const bool is_key = (needs_sort && std::ranges::count(query.order, index, &OutputOrder::output) > 0) ||
                         std::ranges::count(query.distinct_outputs, index) > 0;
-    const bool is_volatile = CallsVolatileFunction(output);
-    if (is_key && changes_rows && !is_volatile) late_outputs.push_back({slots[index], output});
-    const bool is_late = !is_key && (changes_rows || is_volatile || ContainsKind(output, kSubquery));
+    if (is_key && changes_rows && CanEvaluateRepeatedly(output)) late_outputs.push_back({slots[index], output});
+    const bool is_late = !is_key && (changes_rows || CallsVolatileFunction(output) || ContainsKind(output, kSubquery) ||
+                                     (has_late_set_functions && reads_set_function(index)));
     (is_late ? late_outputs : early_outputs).push_back({slots[index], std::move(output)});
   }
   root = MakeCompute(std::move(root), std::move(early_outputs));
@@ -227,10 +266,10 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
   if (!distinct_slots.empty() && !query.has_distinct_on)
     root = MakeDistinct(std::move(root), distinct_slots, /*is_sorted=*/false);
   if (needs_sort) {
-    // The rows of one call keep their order.
-    SortSpecification sort{.bound_slot = bound_slot,
-                           .is_stable = has_set_functions,
-                           .is_input_repeatable = input.is_repeatable && !has_set_functions};
+    // A later call may give no row. The rows of an earlier one keep their order.
+    SortSpecification sort{.bound_slot = has_late_set_functions ? std::nullopt : bound_slot,
+                           .is_stable = has_early_set_functions,
+                           .is_input_repeatable = input.is_repeatable && !has_early_set_functions};
     for (const auto& [output, is_descending, are_nulls_first] : query.order) {
       sort.keys.push_back({MakeExpression(kColumn, {program_.slot_types[slots[output]]}, slots[output]), is_descending,
                            are_nulls_first});
@@ -238,6 +277,7 @@ NodePointer Optimizer::PlanOutputs(JoinPlan input, Query& query, std::span<const
     root = MakeSort(std::move(root), std::move(sort));
   }
   if (query.has_distinct_on) root = MakeDistinct(std::move(root), std::move(distinct_slots), /*is_sorted=*/true);
+  if (has_late_set_functions) join_set_functions();
   return MakeCompute(lock_rows(std::move(root)), std::move(late_outputs));
 }
 
@@ -295,7 +335,7 @@ NodePointer Optimizer::PlanExtremeRows(const Query& query) {
   if (!query.group_keys.empty() || query.aggregates.empty() || query.sources.size() != 1) return nullptr;
   const Source& source = query.sources[0];
   if (source.kind != Source::Kind::kTable || source.table->generate_rows != nullptr ||
-      (query.filter && CallsVolatileFunction(*query.filter)))
+      (query.filter && !CanEvaluateRepeatedly(*query.filter)))
     return nullptr;
   NodePointer root;
   for (const Aggregate& aggregate : query.aggregates) {
@@ -322,6 +362,7 @@ NodePointer Optimizer::PlanExtremeRows(const Query& query) {
 JoinPlan Optimizer::PlanWindows(JoinPlan input, Query& query, CopyPlanner plan_first_sort) {
   bool provides_order = false;
   for (std::vector<WindowCall>& remaining_calls = query.windows; !remaining_calls.empty();) {
+    GetContext().transaction.CheckForInterrupt();
     std::vector<WindowCall> calls;
     const WindowCall first_call = remaining_calls.front();
     const auto same_calls = std::ranges::stable_partition(

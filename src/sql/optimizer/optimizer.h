@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/executor/nodes.h"
+#include "sql/limits.h"
 
 namespace hexad::sql {
 
@@ -43,6 +44,7 @@ class Optimizer {
   [[nodiscard]] ExecutionContext& GetContext() const { return *program_.context; }
   // Replaces the only reference to a CTE by the CTE's query, if that changes no result.
   void InlineCte(Source& source);
+  void PushDownCondition(const Expression& condition, Source& source);
   // For a source that is neither a table nor an inner or left join.
   NodePointer PlanSource(Source& source, const JoinRequest& request);
   // In join_planner.cc. `conditions` are joined by AND.
@@ -53,6 +55,9 @@ class Optimizer {
   SlotRange AllocateSlots(std::span<const ResultColumn> columns);
   [[nodiscard]] bool CanInline(const Cte& cte) const;
   void FoldQuery(Query& query);
+  // In output_hoisting.cc. Makes `query` compute the outputs of the plain subqueries in its FROM where it uses them.
+  void HoistOutputs(Query& query);
+  void HoistSourceOutputs(Source& source, bool is_nullable, Query& reader);
 
   // The node sets `result`, which is empty if no column is needed.
   NodePointer PlanQuery(Query& query, SlotRange result, bool is_repeated);
@@ -75,6 +80,8 @@ class Optimizer {
 
   BoundStatement& statement_;
   Program& program_;
+  // Each nested query can copy the conditions of its reader, and the outputs of its sources.
+  size_t copied_node_budget_ = kMaxExpressionNodes;
 };
 
 }  // namespace hexad::sql

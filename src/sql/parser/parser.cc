@@ -173,9 +173,11 @@ bool IsWriteWithSubquery(const ast::Node* statement) {
 }
 
 // Whether the grammar has turned each literal into exactly one constant node. It consumes some itself, such as the
-// precision in CURRENT_TIMESTAMP(3), and the tree is then right for that value alone.
-bool HasConstantForEachLiteral(const ParseTree& tree) {
+// precision in CURRENT_TIMESTAMP(3), and the tree is then right for that value alone. It also makes constants from
+// keywords, such as DAY, which GetLiteral would replace by the next literal.
+bool HasConstantForEachLiteral(const ParseTree& tree, std::string_view text) {
   std::vector<uint32_t> constant_counts(tree.literals.size());
+  bool has_keyword_constant = false;
   VisitMessages(tree.statements, [&](const ProtobufCMessage& message) {
     // BEGIN has no literals, and its modes are constants with the location of a keyword.
     if (message.descriptor == &pg_query__transaction_stmt__descriptor) return false;
@@ -184,17 +186,18 @@ bool HasConstantForEachLiteral(const ParseTree& tree) {
     if (constant.isnull != 0 || constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) return false;
     if (const size_t index = FindLiteral(tree, constant.location); index < tree.literals.size()) {
       ++constant_counts[index];
+      has_keyword_constant |= text.find_first_not_of("-( \t\n\v\f\r", constant.location) != tree.literals[index].offset;
     }
     return false;
   });
-  return std::ranges::all_of(constant_counts, [](uint32_t count) { return count == 1; });
+  return !has_keyword_constant && std::ranges::all_of(constant_counts, [](uint32_t count) { return count == 1; });
 }
 
 // Returns false, and leaves `tree` unchanged, if it is not valid for other queries with the shape of `query`.
 bool TryShareTree(ParseTree& tree, const ParsedQuery& query) {
   if (!std::ranges::all_of(tree.statements, IsShareable)) return false;
   tree.literals = query.literals;
-  if (!HasConstantForEachLiteral(tree)) {
+  if (!HasConstantForEachLiteral(tree, query.text)) {
     tree.literals = {};
     return false;
   }

@@ -37,6 +37,8 @@ class DepthEstimator {
     };
     const bool follows_begin = std::exchange(is_last_word_begin_, is_keyword("begin"));
     Group& group = groups_.back();
+    if (is_keyword("set")) group.has_assignments = true;
+    if (is_keyword("where") || is_keyword("returning")) group.has_assignments = false;
     if (is_keyword("and") && group.open_between_count > 0) {
       --group.open_between_count;
     } else if (is_keyword("and") || is_keyword("or") || is_keyword("when")) {
@@ -62,6 +64,11 @@ class DepthEstimator {
     group.item_depth = group.nested_depth = 0;
   }
 
+  void EndStatement() {
+    EndItem();
+    groups_.back().has_assignments = false;
+  }
+
   void AddComma() {
     EndItem();
     groups_.back().has_comma = true;
@@ -70,11 +77,11 @@ class DepthEstimator {
   void OpenGroup(bool is_case, bool starts_item = false) {
     groups_.push_back({.outer_depth = groups_.back().outer_depth + groups_.back().item_depth + 1,
                        .is_case = is_case,
-                       .starts_item = starts_item});
+                       .starts_item = starts_item && groups_.back().has_assignments});
     UpdateDepth();
   }
 
-  // Returns true if the group starts an item of a list and is itself a list, as in SET a = 1, (b, c) = (2, 3).
+  // Returns true if the group starts an item of a SET list and is itself a list, as in SET a = 1, (b, c) = (2, 3).
   bool CloseBracket() {
     while (groups_.back().is_case) PopGroup();
     const bool is_row = groups_.back().starts_item && groups_.back().has_comma;
@@ -96,6 +103,8 @@ class DepthEstimator {
     bool is_case = false;
     bool starts_item = false;
     bool has_comma = false;
+    // Between SET and the next WHERE or RETURNING.
+    bool has_assignments = false;
   };
 
   void PopGroup() {
@@ -207,7 +216,7 @@ class ShapeScanner {
       return Token::kCommaOrSet;
     }
     if (character == ';') {
-      depth_.EndItem();
+      depth_.EndStatement();
     } else if (character == '(' || character == '[') {
       depth_.OpenGroup(/*is_case=*/false, /*starts_item=*/character == '(' && previous_ == Token::kCommaOrSet);
     } else if (character == ')' || character == ']') {

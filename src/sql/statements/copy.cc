@@ -4,6 +4,7 @@
 #include "sql/expression/coercion.h"
 #include "sql/statements/copy_options.h"
 #include "sql/statements/write_plan.h"
+#include "sql/types/array.h"
 
 namespace hexad::sql {
 namespace {
@@ -234,12 +235,14 @@ class CopyToPlan final : public Plan {
     }
     uint64_t row_count = 0;
     for (; const Row* row = rows->ReadRow(); ++row_count) {
+      size_t array_bytes = 0;
       for (size_t index = 0; index < columns.size(); ++index) {
         fields_[index].reset();
         if (IsNull((*row)[index])) continue;
         texts_[index].clear();
         AppendEncodedValue(columns[index].type.id, Format::kText, (*row)[index], context_.GetValueContext(),
                            texts_[index]);
+        if (IsArray(columns[index].type.id)) CheckEncodedArraySize(array_bytes += texts_[index].size());
         fields_[index] = texts_[index];
       }
       SendFields();

@@ -167,11 +167,12 @@ class SelectStream final : public RowStream {
 
   // Calls `visit_row` with the sort key and the sort inputs of each remaining row.
   void ScanSortKeys(const auto& visit_row) {
-    for (std::string key; scanner_.ReadRow();) {
+    QueryMemory memory(context_);
+    for (KeyBuffer key(memory); scanner_.ReadRow();) {
       const std::span<const Value> row = ProjectSortInputs(scanner_.GetRow());
-      key.clear();
-      AppendSortKey(query_.sort_keys, row, context_, key);
-      visit_row(key, row);
+      key.bytes.clear();
+      key.AppendSortKeys(query_.sort_keys, row, context_);
+      visit_row(key.bytes, row);
     }
   }
 

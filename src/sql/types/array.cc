@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "engine/error.h"
+#include "sql/limits.h"
 #include "sql/row_codec.h"
 #include "sql/types/conversion.h"
 #include "sql/types/integer.h"
@@ -264,8 +265,15 @@ Value DecodeBinaryArray(TypeId array_type, std::string_view bytes, const ValueCo
   return array;
 }
 
+void CheckEncodedArraySize(size_t byte_count) {
+  if (byte_count <= kMaxResultRowBytes) return;
+  throw engine::Error(sql_state::kProgramLimitExceeded,
+                      "the output of the arrays of one row exceeds the limit of {} bytes", kMaxResultRowBytes);
+}
+
 void AppendArrayText(TypeId array_type, const Value& array, const ValueContext& context, std::string& output) {
   const bool is_vector = IsVector(array_type);
+  const size_t start = output.size();
   if (!is_vector) output += '{';
   std::string_view separator;
   std::string text;
@@ -278,6 +286,7 @@ void AppendArrayText(TypeId array_type, const Value& array, const ValueContext& 
     text.clear();
     AppendEncodedValue(GetElementType(array_type), Format::kText, element, context, text);
     AppendQuotedIfNeeded(text, output);
+    CheckEncodedArraySize(output.size() - start);
   }
   if (!is_vector) output += '}';
 }
@@ -285,6 +294,7 @@ void AppendArrayText(TypeId array_type, const Value& array, const ValueContext& 
 void AppendBinaryArray(TypeId array_type, const Value& array, const ValueContext& context, std::string& output) {
   const TypeId element_type = GetElementType(array_type);
   const std::vector<Value> elements = DecodeArray(array_type, array);
+  const size_t start = output.size();
   const bool has_dimension = !elements.empty() || IsVector(array_type);
   AppendBigEndian<int32_t>(has_dimension ? 1 : 0, output);
   AppendBigEndian<int32_t>(std::ranges::any_of(elements, IsNull) ? 1 : 0, output);
@@ -298,6 +308,7 @@ void AppendBinaryArray(TypeId array_type, const Value& array, const ValueContext
     if (!IsNull(element)) AppendEncodedValue(element_type, Format::kBinary, element, context, bytes);
     AppendBigEndian(IsNull(element) ? kNullLength : static_cast<int32_t>(bytes.size()), output);
     output += bytes;
+    CheckEncodedArraySize(output.size() - start);
   }
 }
 

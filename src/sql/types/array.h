@@ -32,6 +32,8 @@ void AppendArrayElement(TypeId element_type, const Value& element, std::string& 
 Value ParseArray(TypeId array_type, std::string_view text, const ValueContext& context);
 Value DecodeBinaryArray(TypeId array_type, std::string_view bytes, const ValueContext& context);
 
+// The output of an array can be 250 times its stored size. Throws 54000 beyond kMaxResultRowBytes, as the next two do.
+void CheckEncodedArraySize(size_t byte_count);
 void AppendArrayText(TypeId array_type, const Value& array, const ValueContext& context, std::string& output);
 void AppendBinaryArray(TypeId array_type, const Value& array, const ValueContext& context, std::string& output);
 

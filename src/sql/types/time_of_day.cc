@@ -14,6 +14,14 @@ int64_t CheckTimeOfDay(int64_t microseconds) {
   throw engine::Error(sql_state::kDatetimeFieldOverflow, "time out of range");
 }
 
+// `text` has a colon. Its time can be the end of its day, which a timestamp stores as the start of the next one.
+int64_t ParseTimeAfterDate(std::string_view text) {
+  const int64_t time = WrapTimeOfDay(ParseDatetime(TypeId::kTimestamp, text, TimeZone()));
+  const std::string_view prefix = text.substr(0, text.find(':'));
+  const bool is_late_hour = prefix.ends_with("24") || prefix.ends_with("23") || prefix.ends_with("11");
+  return CheckTimeOfDay(is_late_hour && time < kMicrosecondsPerSecond ? time + kMicrosecondsPerDay : time);
+}
+
 }  // namespace
 
 int64_t ParseTimeOfDay(std::string_view text) {
@@ -22,7 +30,7 @@ int64_t ParseTimeOfDay(std::string_view text) {
   if (text.find(':') == std::string_view::npos) {
     throw engine::Error(sql_state::kInvalidDatetimeFormat, "invalid input syntax for type time: {}", QuoteInput(text));
   }
-  if (!rest.starts_with(':')) return WrapTimeOfDay(ParseDatetime(TypeId::kTimestamp, text, TimeZone()));
+  if (!rest.starts_with(':')) return ParseTimeAfterDate(text);
   // A timestamp of this day is its time.
   return CheckTimeOfDay(ParseDatetime(TypeId::kTimestamp, fmt::format("2000-01-01 {}", text), TimeZone()));
 }

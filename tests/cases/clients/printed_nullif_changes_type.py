@@ -3,7 +3,6 @@
 
 The control uses operands of one type.
 """
-# xfail: known issue
 from cases.clients import harness
 
 

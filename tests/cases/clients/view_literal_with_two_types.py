@@ -3,7 +3,6 @@
 
 The control reads the view in the time zone in which it was created.
 """
-# xfail: known issue
 from cases.clients import harness
 
 

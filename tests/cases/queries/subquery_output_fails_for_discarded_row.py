@@ -3,7 +3,6 @@
 
 Usage: subquery_output_fails_for_discarded_row.py BINARY [control]. The control's divisor is never zero.
 """
-# xfail: known issue
 from query_cases import Case, check_cases
 
 STATEMENTS = [

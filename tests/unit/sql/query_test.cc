@@ -36,6 +36,84 @@ TEST(QueryTest, JoinStartsAtTheSelectiveTableAndLooksUpTheOthers) {
   });
 }
 
+TEST(QueryTest, PushedConditionsHaveBoundedDepthAndSize) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    std::string conditions = "x.id <> 0";
+    for (int value = 2; value < 20'000; ++value) conditions += fmt::format(" AND x.id <> {}", value);
+    const auto chain_queries = [](const std::string& output, int query_count) {
+      std::string text = "WITH w0 AS (SELECT id FROM t)";
+      for (int index = 1; index <= query_count; ++index)
+        text += fmt::format(", w{} AS (SELECT {} AS id FROM w{})", index, output, index - 1);
+      return text + fmt::format(" SELECT id FROM w{} x WHERE ", query_count);
+    };
+    std::string nested_calls = "id";
+    for (int level = 0; level < 60; ++level) nested_calls = fmt::format("abs({})", nested_calls);
+    for (const std::string& query :
+         {"SELECT x.id FROM t LEFT JOIN (SELECT id FROM t) x ON " + conditions,
+          "SELECT id FROM (SELECT max(id) AS id FROM t GROUP BY k) x WHERE " + conditions,
+          "SELECT id FROM (SELECT id FROM t UNION SELECT id FROM t) x WHERE " + conditions,
+          chain_queries(nested_calls, 150) + "id > 0", chain_queries("id", 150) + conditions}) {
+      EXPECT_EQ(client.Query(query), "1") << query.substr(0, 100);
+    }
+  });
+}
+
+// A new replica has an empty cache, so its joins read ahead.
+TEST(QueryTest, ReadingAheadChangesNoResult) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 500, 400);
+    const std::string failing_rows = "SELECT id + 0 / (id - 5) AS id FROM t WHERE id < 99";
+    const std::pair<std::string, std::string> cases[] = {
+        {fmt::format("SELECT b.k FROM ({}) a LEFT JOIN t b ON b.id = a.id LIMIT 3", failing_rows), "-1;-2;-3"},
+        {fmt::format("SELECT b.k FROM ({}) a LEFT JOIN t b ON b.id = a.id LIMIT 5", failing_rows), "22012"},
+        {fmt::format(
+             "WITH w AS ({}) SELECT (SELECT b.k FROM w LEFT JOIN t b ON b.id = w.id LIMIT 1), (SELECT count(*) FROM w)",
+             failing_rows),
+         "22012"},
+        {"SELECT (SELECT b.k FROM (SELECT CASE WHEN id > 3 - n THEN (SELECT id FROM t) ELSE id END AS id FROM t) a "
+         "LEFT JOIN t b ON b.id = a.id LIMIT 1) FROM generate_series(1, 3) n",
+         "21000"},
+        {"SELECT count(*) FROM (SELECT id, set_config('app.id', id::text, true) AS name FROM t) a "
+         "LEFT JOIN t b ON b.id = a.id WHERE set_config('app.copy', current_setting('app.id'), true) = name",
+         "500"},
+    };
+    for (const auto& [query, expected] : cases) {
+      EXPECT_EQ(TestClient(server.AddReplica()).Query(query), expected) << query;
+    }
+  });
+}
+
+TEST(QueryTest, KeyOfOneRowIsChargedWhileItGrows) {
+  RunWithServer(
+      [](TestServer& server) {
+        TestClient client(server);
+        CreateNumberedTable(client, 1, 4000);
+        std::string keys = "a.padding";
+        std::string equalities = "a.padding = b.padding";
+        for (int index = 0; index < 1000; ++index) {
+          keys += ", a.padding";
+          equalities += " AND a.padding = b.padding";
+        }
+        for (const std::string& query :
+             {"SELECT id FROM t a ORDER BY " + keys, "SELECT 1 FROM t a, t b ORDER BY " + keys,
+              "SELECT count(*) FROM t a GROUP BY " + keys, "SELECT rank() OVER (PARTITION BY " + keys + ") FROM t a",
+              "SELECT array_agg(id ORDER BY " + keys + ") FROM t a", "SELECT DISTINCT ON (" + keys + ") id FROM t a",
+              "SELECT 1 FROM t a FULL JOIN t b ON " + equalities}) {
+          EXPECT_EQ(client.Query(query), "53200") << query.substr(0, 100);
+        }
+        EXPECT_EQ(client.Query(fmt::format("SELECT array_agg(id ORDER BY {0}, {0}) FROM t a", keys)), "54011");
+        EXPECT_EQ(client.Query(fmt::format("SELECT rank() OVER (PARTITION BY {0} ORDER BY {0}) FROM t a", keys)),
+                  "54011");
+        EXPECT_EQ(client.Query(fmt::format("SELECT 1 FROM t a, unnest({})",
+                                           fmt::join(std::vector<std::string>(2000, "ARRAY[1]"), ","))),
+                  "54011");
+      },
+      kSmallMemory);
+}
+
 TEST(QueryTest, JoinByIndexNeedsNoMemoryForItsTables) {
   RunWithServer(
       [](TestServer& server) {
