@@ -4,6 +4,7 @@ hexad_add_library(engine
     engine.cc
     btree/batch_descender.cc
     btree/committer.cc
+    btree/key_fingerprint.cc
     btree/node.cc
     btree/node_edits.cc
     btree/old_version_reader.cc
@@ -58,4 +59,4 @@ hexad_add_library(engine
     transaction/transaction_cursor.cc
     transaction/write_set.cc
     transaction/yield_pacer.cc
-  LIBRARIES hexad_volume)
+  LIBRARIES hexad_volume OpenSSL::Crypto)

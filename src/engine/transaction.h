@@ -103,6 +103,8 @@ struct AdvisoryLock {
   bool is_shared = false;
   // It outlasts the transaction, and is not affected by rollbacks.
   bool is_session_level = false;
+  // The SQL layer takes it, and limits the number of such locks itself.
+  bool is_internal = false;
 };
 
 class SpeculativeReader;
@@ -138,6 +140,8 @@ class Transaction {
   // Until the next BeginStatement, Get and Scan ignore the writes that follow this call, and LockAndGetSameEntry
   // returns false for their keys.
   virtual void HideLaterWrites() = 0;
+  // For a statement that may wait before its first read. Does nothing if it has a snapshot.
+  virtual void AcquireStatementSnapshot() = 0;
   // Takes the statement's snapshot if it has none yet, so that the statement can continue after other statements.
   virtual std::unique_ptr<ReadView> SaveReadView() = 0;
   // The same, for other transactions to restore, also on other threads. What they read then needs no output barrier but
@@ -206,10 +210,13 @@ class Transaction {
 
   // Locks `key`, present or not, until the transaction ends, then reads its latest committed value, or the
   // transaction's own write. Under kRepeatableRead, throws 40001 if the entry was inserted, written or erased after
-  // the snapshot. A tree that the transaction created or locked exclusively takes no row locks.
+  // the snapshot. That includes a kReadCommitted statement of a transaction that has a kRepeatableRead snapshot,
+  // outside kCatalogTree, and the methods below. A tree that the transaction created or locked exclusively takes no row
+  // locks.
   virtual bool LockAndGet(TreeId tree, std::string_view key, std::string& value) = 0;
   // The same, except that a key that is absent from the latest committed state and the transaction's own writes need
-  // not be locked, so another transaction's uncommitted insertion causes no wait. For kReadCommitted.
+  // not be locked, so another transaction's uncommitted insertion causes no wait. If the entry is erased during a wait,
+  // returns false, or throws as LockAndGetSameEntry does if the key is in use again. For kReadCommitted.
   virtual bool LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet, for an entry that the statement has read at its snapshot. Under kReadCommitted, if another transaction
   // has erased that entry, returns false and leaves `key` unlocked, even if a new entry has the key. Throws 40001 if
@@ -220,6 +227,8 @@ class Transaction {
   virtual bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet as under kReadCommitted, at either level.
   virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;
+  // Whether locking `key` would have to wait at this moment.
+  virtual bool IsLockedByOther(TreeId tree, std::string_view key) = 0;
   // While true, the caller may release the two row locks that it took last as soon as it has examined the row. A
   // request with kNoWaitLockTimeout waits for that decision.
   virtual void SetLocksProvisional(bool are_provisional) = 0;
@@ -239,6 +248,8 @@ class Transaction {
 
   // Whether the transaction has written or erased `key`, and has not rolled that back.
   virtual bool HasWritten(TreeId tree, std::string_view key) = 0;
+  // The same, since HideLaterWrites.
+  virtual bool HasHiddenWrite(TreeId tree, std::string_view key) = 0;
 
   // Deferred locking shortens lock holds: statements first run without locks, and only those whose rows have changed
   // meanwhile run again under them. The caller reveals no row before that, and runs no other statement in between.

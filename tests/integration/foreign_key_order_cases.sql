@@ -17,3 +17,18 @@ BEGIN; INSERT INTO by_code VALUES (5, 2); SAVEPOINT s; SET CONSTRAINTS ALL IMMED
 CREATE TABLE nodes (id int PRIMARY KEY, owner int CONSTRAINT owner_exists REFERENCES parents, next int DEFAULT 9 CONSTRAINT next_exists REFERENCES nodes ON UPDATE SET DEFAULT)
 INSERT INTO nodes VALUES (1, 1, 1)
 UPDATE nodes SET id = 2, owner = 9
+CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES (1, 2)
+CREATE TABLE links (id text PRIMARY KEY, a int, b int, note text, FOREIGN KEY (a, b) REFERENCES pairs MATCH FULL DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO links VALUES ('x', 1, NULL); UPDATE links SET b = 2
+INSERT INTO links VALUES ('y', 1, NULL); UPDATE links SET id = 'z' WHERE id = 'y'
+INSERT INTO links VALUES ('y', 1, NULL); UPDATE links SET note = 'a'
+INSERT INTO links VALUES (repeat('k', 40) || '1', 1, NULL), (repeat('k', 40) || '2', 1, NULL); DELETE FROM links WHERE id LIKE '%2'
+INSERT INTO links VALUES (repeat('k', 40) || '1', 1, NULL), (repeat('k', 40) || '2', 1, NULL); DELETE FROM links WHERE id LIKE 'k%'
+BEGIN; INSERT INTO links VALUES ('y', 1, NULL); SAVEPOINT s; UPDATE links SET b = 2; ROLLBACK TO s; COMMIT
+SELECT * FROM links ORDER BY id
+WITH w AS (UPDATE links SET note = 'a' RETURNING id) INSERT INTO links SELECT id FROM w ON CONFLICT (id) DO UPDATE SET note = 'b'
+WITH w AS (INSERT INTO links VALUES ('n') RETURNING id) INSERT INTO links SELECT id FROM w ON CONFLICT (id) DO UPDATE SET note = 'b'
+WITH w AS (UPDATE links SET note = 'a' RETURNING id) INSERT INTO links SELECT id FROM w ON CONFLICT DO NOTHING
+UPDATE links SET note = 'c'; INSERT INTO links VALUES ('x') ON CONFLICT (id) DO UPDATE SET note = links.note || 'd' RETURNING note
+CREATE TABLE receipts (id int GENERATED ALWAYS AS IDENTITY REFERENCES parents ON DELETE SET NULL ON UPDATE CASCADE)
+INSERT INTO parents VALUES (50, 50); DELETE FROM parents WHERE id = 50

@@ -171,6 +171,21 @@ PORTAL_CASES = {
         (0, b"".join(encode_bind("", "add", [key]) + encode_execute("") + encode_bind(f"p{key}", "read")
                      for key in "123")
          + b"".join(encode_execute(f"p{key}") for key in "321") + SYNC)],
+    **{f"write_in_with_{name}": [
+        (0, "CREATE TABLE notes (item int REFERENCES items ON DELETE CASCADE); INSERT INTO notes VALUES (2)"),
+        (0, open_portal("p", f"WITH w AS ({write} RETURNING 1) SELECT count(*) FROM w")), (0, fetch_rows("p", 1)),
+        (0, "SELECT * FROM notes")]
+       for name, write in {"checks": "INSERT INTO notes VALUES (99)", "cascades": "DELETE FROM items"}.items()},
+    "write_in_with_has_the_snapshot_of_its_execution": [
+        (0, open_portal("p", "WITH w AS (DELETE FROM items RETURNING 1) SELECT count(*) FROM w")),
+        (1, "INSERT INTO items VALUES (7, 70, 0, 100)"), (0, fetch_rows("p"))],
+    "held_cursors_end_with_their_savepoint": [
+        (0, f"DECLARE committed CURSOR WITH HOLD FOR {READ_ALL}; COMMIT; BEGIN"),
+        (0, f"DECLARE kept CURSOR WITH HOLD FOR {READ_ALL}; SAVEPOINT s; SAVEPOINT t"),
+        (0, f"DECLARE released CURSOR WITH HOLD FOR {READ_ALL}; RELEASE t; FETCH released; ROLLBACK TO s"),
+        (0, "FETCH released"), (0, "ROLLBACK TO s; FETCH kept"), (0, "ROLLBACK"), (0, "FETCH kept"),
+        (0, "FETCH committed"), (0, f"DECLARE failed CURSOR WITH HOLD FOR {READ_ALL}; SELECT 1 / 0"),
+        (0, "FETCH failed")],
     "bound_portal_holds_its_table": [
         (0, encode_parse("read", READ_ALL) + encode_parse("write", "DELETE FROM items") + SYNC), (0, "COMMIT"),
         (1, "SET lock_timeout = 10"),
@@ -191,6 +206,16 @@ def test_reading_portal_outlasts_a_schema_change_of_its_session(run_on_hexad, ch
                             (0, open_portal("p", query)), (0, change), (0, fetch_rows("p"))])
     assert replies[3][2].sqlstate is None
     assert replies[4][2] == replies[1][2]
+
+
+def test_repeated_statement_keeps_its_table(run_on_hexad):
+    replies = run_on_hexad([
+        (0, "CREATE SCHEMA earlier; SET search_path = earlier, public; SET hexad.defer_locks = on"), (0, "BEGIN"),
+        (0, "UPDATE items SET value = value + 1 WHERE id = 1"), (1, "UPDATE items SET value = 0 WHERE id = 1"),
+        (1, "CREATE TABLE earlier.items (id int PRIMARY KEY, value int); INSERT INTO earlier.items VALUES (1, 7)"),
+        (0, "COMMIT"), (1, "SELECT value FROM earlier.items"), (1, "DROP SCHEMA earlier CASCADE")])
+    assert [reply.sqlstate for _, _, reply in replies[:6]] == [None] * 5 + ["40001"]
+    assert replies[6][2].rows == [("7",)]
 
 
 def draw_write(generator, new_key):

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <span>
 
+#include "engine/transaction/key_hash.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
 namespace {
 
-// A full log takes an eighth of the cache's size, and at most 128 MiB.
+// A full log takes less than a fifth of the cache's size, and at most 192 MiB.
 constexpr size_t kCacheBytesPerShard = size_t{1} << 20;
 constexpr size_t kMaxShardCount = 1024;
 constexpr size_t kMinShardCapacity = 64;
@@ -19,27 +20,32 @@ constexpr size_t kMaxShardCapacity = 4096;
 StampResetLog::StampResetLog(SnapshotManager& snapshots, size_t cache_bytes)
     : snapshots_(snapshots), shards_(std::clamp<size_t>(cache_bytes / kCacheBytesPerShard, 1, kMaxShardCount)) {}
 
-void StampResetLog::AddReset(TreeId tree, uint64_t hash, Erasure erasure, Lsn commit_lsn) {
-  Shard& shard = GetShard(hash);
+void StampResetLog::AddReset(TreeId tree, std::string_view key, Erasure erasure, Lsn commit_lsn) {
+  const KeyFingerprint fingerprint = ComputeKeyFingerprint(key);
+  Shard& shard = GetShard(HashKey(tree, key));
   const std::scoped_lock lock(shard.lock);
   if (shard.resets.size() == shard.resets.capacity()) CompactAndReserve(shard);
-  shard.resets.push_back({hash, commit_lsn, tree, erasure});
+  shard.resets.push_back({fingerprint, commit_lsn, tree, erasure});
+  if (erasure != Erasure::kNone && commit_lsn > shard.last_erasure_lsn.load(std::memory_order_relaxed)) {
+    shard.last_erasure_lsn.store(commit_lsn, std::memory_order_relaxed);
+  }
 }
 
-StampResetLog::History StampResetLog::FindResetsAfter(TreeId tree, uint64_t hash, Lsn snapshot) {
+StampResetLog::History StampResetLog::FindResetsAfter(TreeId tree, std::string_view key, Lsn snapshot) {
   History history;
   const auto get_occurrence = [&history](Erasure erasure) -> Occurrence& {
     if (erasure == Erasure::kNone) return history.wraparound;
     return erasure == Erasure::kDeletion ? history.deletion : history.key_change;
   };
-  Shard& shard = GetShard(hash);
+  const KeyFingerprint fingerprint = ComputeKeyFingerprint(key);
+  Shard& shard = GetShard(HashKey(tree, key));
   const std::scoped_lock lock(shard.lock);
   for (auto horizon = shard.horizons.lower_bound({tree, Erasure::kNone});
        horizon != shard.horizons.end() && horizon->first.first == tree; ++horizon) {
     if (horizon->second > snapshot) get_occurrence(horizon->first.second) = Occurrence::kPossible;
   }
   for (const Reset& reset : shard.resets) {
-    if (reset.hash != hash || reset.commit_lsn <= snapshot) continue;
+    if (reset.commit_lsn <= snapshot || reset.tree != tree || reset.key != fingerprint) continue;
     get_occurrence(reset.erasure) = Occurrence::kCertain;
     // A key's resets are in commit order, and the later ones concern other rows.
     if (reset.erasure != Erasure::kNone) break;

@@ -5,17 +5,20 @@
 // Snapshots do not outlive the writer's process, so the log is kept in memory only. See journal/decisions/isolation.md.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "absl/container/btree_map.h"
 #include "engine/btree/erasure.h"
+#include "engine/btree/key_fingerprint.h"
 #include "engine/cache/snapshot_manager.h"
 #include "engine/transaction.h"
 
 namespace hexad::engine {
 
-// Rows are identified by HashKey. Thread-safe.
+// Thread-safe.
 class StampResetLog {
  public:
   // In increasing order of certainty. kPossible means that the log has overflowed and dropped resets of that tree.
@@ -31,19 +34,25 @@ class StampResetLog {
   StampResetLog(SnapshotManager& snapshots, size_t cache_bytes);
 
   // Call before the row's lock is released. Erasure::kNone stands for a wraparound.
-  void AddReset(TreeId tree, uint64_t hash, Erasure erasure, Lsn commit_lsn);
+  void AddReset(TreeId tree, std::string_view key, Erasure erasure, Lsn commit_lsn);
   // Up to the first erasure. `snapshot` must be held.
-  [[nodiscard]] History FindResetsAfter(TreeId tree, uint64_t hash, Lsn snapshot);
+  [[nodiscard]] History FindResetsAfter(TreeId tree, std::string_view key, Lsn snapshot);
+  // For a locked row with this HashKey. Only false is certain. Takes no lock.
+  [[nodiscard]] bool MayHaveErasureAfter(uint64_t hash, Lsn snapshot) {
+    return GetShard(hash).last_erasure_lsn.load(std::memory_order_relaxed) > snapshot;
+  }
 
  private:
   struct Reset {
-    uint64_t hash;
+    KeyFingerprint key;
     Lsn commit_lsn;
     TreeId tree;
     Erasure erasure;
   };
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
+    // Written under `lock`.
+    std::atomic<Lsn> last_erasure_lsn;
     std::vector<Reset> resets;
     // The last reset that an overflow has dropped, for each tree and cause.
     absl::btree_map<std::pair<TreeId, Erasure>, Lsn> horizons;

@@ -185,7 +185,7 @@ Lsn TreeWriter::CommitWrites(const CallContext& context, std::span<TreeWrite> wr
       committer_.Commit(context, {load_pages, describe_changes, added_bytes, may_grow_volume, max_pinned_count});
   for (MergeRequest& request : state.planner.GetMergeRequests()) maintenance_.AddMergeRequest(std::move(request));
   for (const TreeWrite* const write : state.planner.GetStampResets()) {
-    stamp_resets_.AddReset(write->tree, HashKey(write->tree, write->key), write->erasure, commit_lsn);
+    stamp_resets_.AddReset(write->tree, write->key, write->erasure, commit_lsn);
   }
   state.commit_count.Add(1);
   state.write_count.Add(writes.size());

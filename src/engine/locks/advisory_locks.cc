@@ -66,12 +66,13 @@ void AdvisoryLocks::RemoveUser(Shard& shard, const Key& key) {
 bool SessionAdvisoryLocks::AcquireLock(const AdvisoryLock& lock, const LockWaitLimits* limits) {
   auto holding = holdings_.find(lock);
   if (holding == holdings_.end()) {
-    if (holdings_.size() == kMaxAdvisoryLockCount) {
+    if (!lock.is_internal && holdings_.size() - internal_lock_count_ == kMaxAdvisoryLockCount) {
       throw Error(sql_state::kProgramLimitExceeded, "session exceeds the limit of {} advisory locks",
                   kMaxAdvisoryLockCount);
     }
     if (!locks_.AcquireLock(owner_, lock, limits)) return false;
     holding = holdings_.try_emplace(lock).first;
+    if (lock.is_internal) ++internal_lock_count_;
   }
   if (lock.is_session_level) {
     ++holding->second.session_count;
@@ -105,6 +106,7 @@ void SessionAdvisoryLocks::ReleaseLastTransactionLock(Lsn observed_lsn) {
 void SessionAdvisoryLocks::ReleaseIfUnused(HoldingMap::iterator holding, Lsn observed_lsn) {
   if (holding->second.session_count > 0 || holding->second.is_held_by_transaction) return;
   locks_.ReleaseLock(owner_, holding->first, observed_lsn);
+  if (holding->first.is_internal) --internal_lock_count_;
   holdings_.erase(holding);
 }
 

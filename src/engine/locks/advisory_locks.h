@@ -12,7 +12,7 @@
 
 namespace hexad::engine {
 
-// Of the distinct locks that one session holds.
+// Of the distinct locks that one session holds, without the internal ones.
 inline constexpr size_t kMaxAdvisoryLockCount = 10'000;
 
 // Thread-safe.
@@ -83,6 +83,7 @@ class SessionAdvisoryLocks {
   AdvisoryLocks& locks_;
   LockOwner& owner_;
   HoldingMap holdings_;
+  size_t internal_lock_count_ = 0;
   // In order of acquisition.
   std::vector<HoldingMap::iterator> transaction_locks_;
 };

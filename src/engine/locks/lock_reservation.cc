@@ -51,12 +51,8 @@ void LockReservation::WaitUntilFree(std::span<const uint64_t> hashes, const Lock
 
 RowLocks::Acquisition LockReservation::AcquireLock(uint64_t hash, const LockWaitLimits& limits,
                                                    WakeupHandler handle_wakeup) {
-  if (reserved_hash_ == hash) {
-    reserved_hash_.reset();
-    return RowLocks::Acquisition::kAcquired;
-  }
   if (reserved_hash_) {
-    const RowLocks::Acquisition acquisition = locks_.TryAcquireLock(owner_, hash);
+    const RowLocks::Acquisition acquisition = TryAcquireLock(hash);
     if (acquisition != RowLocks::Acquisition::kHeldByOther) return acquisition;
     Release();
   }

@@ -28,7 +28,12 @@ class LockReservation {
   // LockWaiter does, except for a lock timeout.
   void WaitUntilFree(std::span<const uint64_t> hashes, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
 
-  // Like RowLocks::AcquireLock, but uses the reservation or gives it up if that is needed.
+  // Like those of RowLocks, but they use the reservation. The second gives it up if that is needed.
+  RowLocks::Acquisition TryAcquireLock(uint64_t hash) {
+    if (reserved_hash_ != hash) return locks_.TryAcquireLock(owner_, hash);
+    reserved_hash_.reset();
+    return RowLocks::Acquisition::kAcquired;
+  }
   RowLocks::Acquisition AcquireLock(uint64_t hash, const LockWaitLimits& limits, WakeupHandler handle_wakeup);
 
   void Release();

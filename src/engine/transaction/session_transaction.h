@@ -27,6 +27,7 @@ class SessionTransaction final : public Transaction {
   void BeginStatement(Isolation isolation, TimePoint deadline, Duration lock_timeout) override;
   void ResumeStatement(TimePoint deadline) override;
   void HideLaterWrites() override { visible_write_count_ = write_set_.GetWriteCount(); }
+  void AcquireStatementSnapshot() override { GetStatementSnapshot(); }
   std::unique_ptr<ReadView> SaveReadView() override;
   std::unique_ptr<ReadView> ShareReadView() override;
   void RestoreReadView(const ReadView& view) override;
@@ -62,6 +63,7 @@ class SessionTransaction final : public Transaction {
   bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
   bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) override;
+  bool IsLockedByOther(TreeId tree, std::string_view key) override;
   void SetLocksProvisional(bool are_provisional) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;
   void Put(TreeId tree, std::string_view key, std::string_view value) override;
@@ -72,6 +74,7 @@ class SessionTransaction final : public Transaction {
     const WriteSet::Row* const row = write_set_.FindRow(tree, key, HashKey(tree, key));
     return row != nullptr && write_set_.FindWrite(*row) != nullptr;
   }
+  bool HasHiddenWrite(TreeId tree, std::string_view key) override;
 
   bool TryDeferStatement() override;
   void AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) override;
@@ -192,8 +195,12 @@ class SessionTransaction final : public Transaction {
   bool TryLockRow(WriteSet::Row& row);
   bool LockAndGetSameRow(TreeId tree, std::string_view key, bool may_wait, std::string& value);
   void AcquireRowLock(WriteSet::Row& row, const LockWaitLimits& limits);
-  // `required_isolation` is kRepeatableRead to check the row against the transaction's snapshot.
-  bool LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value);
+  // Whether the transaction may change `row` only if it is as at the transaction's snapshot. Otherwise later statements
+  // would see the new version's index entries beside the old version's, and overwrite the new version unchecked.
+  [[nodiscard]] bool MustMatchSnapshot(const WriteSet::Row& row) const;
+  // For a locked row with a fresh hint: whether CheckUnchangedSinceSnapshot is needed.
+  bool MayConflictWithSnapshot(const WriteSet::Row& row);
+  bool LockAndGetRow(WriteSet::Row& row, bool checks_snapshot, std::string& value);
   bool AnnounceKey(TreeId tree, std::string_view key, KeyPrefetcher::Use use);
   // Reads again what may have changed since the deferred statements read it.
   void RefreshDeferredReads(absl::FunctionRef<void(size_t)> run_statement);
@@ -217,10 +224,11 @@ class SessionTransaction final : public Transaction {
   void AddWrite(WriteSet::Row& row, std::string_view value, Erasure erasure);
   // For a locked row with a fresh hint. Only false is certain. Never suspends.
   [[nodiscard]] bool MayHaveChangedSince(const WriteSet::Row& row, Lsn snapshot) const;
-  // For such a row that existed at the statement's snapshot. Throws 40001 as LockAndGetSameEntry does.
-  bool WasDeletedSinceSnapshot(const WriteSet::Row& row);
+  // For such a row that existed at `snapshot`. Throws 40001 as LockAndGetSameEntry does.
+  bool WasDeletedSince(const WriteSet::Row& row, const Snapshot& snapshot);
   bool HasValueAtSnapshot(const WriteSet::Row& row, std::string_view value);
-  // Throws 40001 unless the row's cell at the snapshot is `latest_cell`, which is empty for an absent row.
+  // Throws 40001 unless the row's cell at the transaction's snapshot is `latest_cell`, which is empty for an absent
+  // row.
   void CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell);
 
   Lsn CommitWrites();
@@ -286,6 +294,8 @@ class SessionTransaction final : public Transaction {
   Duration lock_timeout_{};
   bool are_locks_provisional_ = false;
   Snapshot statement_snapshot_;
+  // Unless it is null, a wait for a row lock first acquires it.
+  Snapshot* wait_snapshot_ = nullptr;
   // The statement sees this prefix of the writes.
   size_t visible_write_count_ = SIZE_MAX;
   // At a restored view, the rows of `write_set_` after this prefix were locked after the snapshot.

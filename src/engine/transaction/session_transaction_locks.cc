@@ -1,6 +1,7 @@
 // The part of SessionTransaction that locks trees and rows, and reads locked rows in the latest committed state.
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "engine/error.h"
 #include "engine/transaction/session_transaction.h"
 #include "runtime/probe.h"
@@ -22,12 +23,16 @@ void SessionTransaction::PrefetchLocks(TreeId tree, std::span<const std::string>
 }
 
 bool SessionTransaction::LockAndGet(TreeId tree, std::string_view key, std::string& value) {
-  return LockAndGetRow(AddRowToLock(tree, key), isolation_, value);
+  return LockAndGetRow(AddRowToLock(tree, key), /*checks_snapshot=*/true, value);
 }
 
 bool SessionTransaction::LockAndGetIfPresent(TreeId tree, std::string_view key, std::string& value) {
   WriteSet::Row& row = AddRowToLock(tree, key);
-  return (write_set_.FindWrite(row) != nullptr || MayBeCommitted(row)) && LockAndGetRow(row, isolation_, value);
+  if (write_set_.FindWrite(row) == nullptr && !MayBeCommitted(row)) return false;
+  Snapshot snapshot(engine_.snapshots);
+  wait_snapshot_ = &snapshot;
+  const absl::Cleanup clear_wait_snapshot = [this] { wait_snapshot_ = nullptr; };
+  return LockAndGetRow(row, /*checks_snapshot=*/true, value) && !(snapshot.IsHeld() && WasDeletedSince(row, snapshot));
 }
 
 bool SessionTransaction::LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) {
@@ -50,14 +55,14 @@ bool SessionTransaction::LockAndGetSameRow(TreeId tree, std::string_view key, bo
     return false;
   }
   const Lsn earlier_observed_lsn = observed_lsn_;
-  const bool is_present = LockAndGetRow(row, isolation_, value);
-  if (was_owned || isolation_ == Isolation::kRepeatableRead) return is_present;
+  const bool is_present = LockAndGetRow(row, /*checks_snapshot=*/true, value);
+  if (was_owned || MustMatchSnapshot(row)) return is_present;
   // To clients, a commit holds its locks until it is durable. Skipping its row therefore reveals nothing of it.
   if (!may_wait && observed_lsn_ > std::max(earlier_observed_lsn, engine_.snapshots.GetVisibleLsn()) &&
       (!is_present || !HasValueAtSnapshot(row, value))) {
     RecordProbe("engine.undurable_row_skipped");
     observed_lsn_ = earlier_observed_lsn;
-  } else if (!WasDeletedSinceSnapshot(row)) {
+  } else if (!WasDeletedSince(row, GetStatementSnapshot())) {
     return is_present;
   }
   RollbackToPosition(position);
@@ -71,7 +76,18 @@ bool SessionTransaction::HasValueAtSnapshot(const WriteSet::Row& row, std::strin
 }
 
 bool SessionTransaction::LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) {
-  return LockAndGetRow(AddRowToLock(tree, key), Isolation::kReadCommitted, value);
+  return LockAndGetRow(AddRowToLock(tree, key), /*checks_snapshot=*/false, value);
+}
+
+bool SessionTransaction::IsLockedByOther(TreeId tree, std::string_view key) {
+  const uint64_t hash = HashKey(tree, key);
+  const WriteSet::Row* const row = write_set_.FindRow(tree, key, hash);
+  return (row == nullptr || !row->is_locked) && engine_.row_locks.IsLocked(hash);
+}
+
+bool SessionTransaction::HasHiddenWrite(TreeId tree, std::string_view key) {
+  const WriteSet::Row* const row = write_set_.FindRow(tree, key, HashKey(tree, key));
+  return row != nullptr && write_set_.FindWrite(*row) != write_set_.FindWrite(*row, visible_write_count_);
 }
 
 void SessionTransaction::SetLocksProvisional(bool are_provisional) {
@@ -80,7 +96,17 @@ void SessionTransaction::SetLocksProvisional(bool are_provisional) {
   owner_.previous_provisional_hash.store(0, std::memory_order_relaxed);
 }
 
-bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_isolation, std::string& value) {
+bool SessionTransaction::MustMatchSnapshot(const WriteSet::Row& row) const {
+  return isolation_ == Isolation::kRepeatableRead || (transaction_snapshot_.IsHeld() && row.tree > kCatalogTree);
+}
+
+bool SessionTransaction::MayConflictWithSnapshot(const WriteSet::Row& row) {
+  if (!MustMatchSnapshot(row)) return false;
+  return MayHaveChangedSince(
+      row, (transaction_snapshot_.IsHeld() ? transaction_snapshot_ : GetStatementSnapshot()).GetLsn());
+}
+
+bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, bool checks_snapshot, std::string& value) {
   if (const WriteSet::Write* const write = write_set_.FindWrite(row)) {
     LockRow(row);
     return write->ReadValue(value);
@@ -92,7 +118,7 @@ bool SessionTransaction::LockAndGetRow(WriteSet::Row& row, Isolation required_is
   const std::string_view cell = is_present ? GetCell(leaf.GetPage(), row.hint.position.index) : "";
   const LeafEntry entry = is_present ? ParseLeafCell(cell) : LeafEntry();
   if (is_present) value = entry.value;
-  if (required_isolation == Isolation::kRepeatableRead && MayHaveChangedSince(row, GetStatementSnapshot().GetLsn())) {
+  if (checks_snapshot && MayConflictWithSnapshot(row)) {
     const std::string latest_cell(cell);
     leaf.Release();
     CheckUnchangedSinceSnapshot(row, latest_cell);
@@ -115,9 +141,7 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
     if (deferred_.IsDeferring()) deferred_.RecordRead(row);
     if (row.hint.position.is_match) return false;
     // The new entry would hide an erased one that the snapshot has to keep showing.
-    if (isolation_ == Isolation::kRepeatableRead && MayHaveChangedSince(row, GetStatementSnapshot().GetLsn())) {
-      CheckUnchangedSinceSnapshot(row, "");
-    }
+    if (MayConflictWithSnapshot(row)) CheckUnchangedSinceSnapshot(row, "");
   }
   AddWrite(row, value, Erasure::kNone);
   return true;
@@ -270,7 +294,12 @@ void SessionTransaction::AcquireRowLock(WriteSet::Row& row, const LockWaitLimits
     owner_.previous_provisional_hash.store(previous_hash, std::memory_order_relaxed);
     owner_.provisional_hash.store(row.hash, std::memory_order_release);
   }
-  if (reservation_.AcquireLock(row.hash, limits, prepare_to_run) == RowLocks::Acquisition::kAlreadyHeld) return;
+  RowLocks::Acquisition acquisition = reservation_.TryAcquireLock(row.hash);
+  if (acquisition == RowLocks::Acquisition::kHeldByOther) {
+    if (wait_snapshot_ != nullptr) AcquireSnapshot(*wait_snapshot_);
+    acquisition = reservation_.AcquireLock(row.hash, limits, prepare_to_run);
+  }
+  if (acquisition == RowLocks::Acquisition::kAlreadyHeld) return;
   row.is_locked = true;
   locked_rows_.push_back(&row - write_set_.GetRows().data());
 }
@@ -362,11 +391,12 @@ bool SessionTransaction::MayHaveChangedSince(const WriteSet::Row& row, Lsn snaps
          FindCreatedTree(row.tree) == nullptr;
 }
 
-bool SessionTransaction::WasDeletedSinceSnapshot(const WriteSet::Row& row) {
+bool SessionTransaction::WasDeletedSince(const WriteSet::Row& row, const Snapshot& snapshot) {
   using enum StampResetLog::Occurrence;
-  const Lsn snapshot = GetStatementSnapshot().GetLsn();
-  if (row.hint.page_lsn <= snapshot || FindCreatedTree(row.tree) != nullptr) return false;
-  const StampResetLog::History history = engine_.stamp_resets.FindResetsAfter(row.tree, row.hash, snapshot);
+  const Lsn lsn = snapshot.GetLsn();
+  if (row.hint.page_lsn <= lsn || FindCreatedTree(row.tree) != nullptr) return false;
+  if (!engine_.stamp_resets.MayHaveErasureAfter(row.hash, lsn)) return !row.hint.position.is_match;
+  const StampResetLog::History history = engine_.stamp_resets.FindResetsAfter(row.tree, row.key, lsn);
   if (history.key_change == kCertain) {
     throw Error(sql_state::kSerializationFailure, "could not serialize access due to a concurrent primary key change");
   }
@@ -378,12 +408,12 @@ bool SessionTransaction::WasDeletedSinceSnapshot(const WriteSet::Row& row) {
 
 void SessionTransaction::CheckUnchangedSinceSnapshot(const WriteSet::Row& row, std::string_view latest_cell) {
   bool is_unchanged = latest_cell.empty();
-  if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, GetStatementSnapshot())) {
+  if (const std::optional<TreeVersion> version = FindTreeVersion(row.tree, transaction_snapshot_)) {
     const PageView leaf = reader_.ReadLeaf(version->root, row.key, version->lsn);
     const CellPosition position = SearchCells(leaf.page, row.key);
     if (position.is_match) {
       is_unchanged = GetCell(leaf.page, position.index) == latest_cell &&
-                     engine_.stamp_resets.FindResetsAfter(row.tree, row.hash, version->lsn) == StampResetLog::History();
+                     engine_.stamp_resets.FindResetsAfter(row.tree, row.key, version->lsn) == StampResetLog::History();
     }
   }
   if (!is_unchanged) {

@@ -19,10 +19,23 @@ using enum ExpressionKind;
 constexpr uint8_t kKeyLockSpace = 3;
 // A transaction that needs more locks all the keys of an index at once.
 constexpr size_t kMaxKeyLockCount = 1000;
+// After FOR UPDATE, where locking all keys would deadlock with any similar transaction.
+constexpr size_t kMaxKeyLockCountAfterForUpdate = 100'000;
+// Roughly, in the engine's tables.
+constexpr size_t kKeyLockBytes = 320;
+// Of one action, which starts again whenever a row that it has waited for has got another primary key.
+constexpr int kMaxActionAttemptCount = 100;
 
 // An index has two object locks: one that the writers of references share, and one that the removers of keys share. To
 // lock all its keys is to exclude the other side from its own. No OID has the highest bit.
 Oid GetSideLock(const Index& index, bool is_removal) { return is_removal ? index.oid | Oid{1} << 31 : index.oid; }
+
+void VisitReferencedIndexes(const Table& table, const auto& visit_index) {
+  if (table.primary_key.is_referenced) visit_index(table.primary_key);
+  for (const Index& index : table.indexes) {
+    if (index.is_referenced) visit_index(index);
+  }
+}
 
 void EncodeKey(const Relationship& relationship, const Row& values, std::string& key) {
   key.clear();
@@ -52,6 +65,9 @@ std::vector<Assignment> MakeAssignments(const Relationship& relationship, Refere
   std::vector<Assignment> assignments;
   for (const size_t position : relationship.key_positions) {
     const Column& column = relationship.table.columns[relationship.key.columns[position]];
+    if (column.identity == Identity::kAlways && action != ReferentialAction::kSetDefault) {
+      throw Error(sql_state::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", column.name);
+    }
     Expression value =
         action == ReferentialAction::kSetDefault ? GetDefaultValue(column) : Expression{.type = column.type};
     if (action == ReferentialAction::kCascade) {
@@ -182,22 +198,61 @@ std::shared_ptr<Relationship> ForeignKeyEnforcer::LockRelationship(Oid oid, bool
   }
 }
 
-void ForeignKeyEnforcer::LockKey(const Relationship& relationship, const Row& values, bool is_removal) {
-  const Index& index = relationship.referenced_index;
+void ForeignKeyEnforcer::LockSide(const Index& index, bool is_removal) {
   context_.catalog.LockObject(GetSideLock(index, is_removal), TreeLockMode::kShared);
   context_.catalog.ObserveExclusiveHolders(GetSideLock(index, is_removal));
-  if (++key_lock_count_ > kMaxKeyLockCount) {
+}
+
+bool ForeignKeyEnforcer::LockEncodedKey(const Index& index, bool is_removal, bool may_wait) {
+  // A collision costs a wait.
+  const auto hash = static_cast<int64_t>(std::hash<std::string>()(key_) + index.oid);
+  return context_.transaction.AcquireAdvisoryLock(
+      {.space = kKeyLockSpace, .key = hash, .is_shared = !is_removal, .is_internal = true}, may_wait);
+}
+
+void ForeignKeyEnforcer::LockKey(const Relationship& relationship, const Row& values, bool is_removal) {
+  const Index& index = relationship.referenced_index;
+  LockSide(index, is_removal);
+  if (++key_lock_count_ > (for_update_lock_count_ == 0 ? kMaxKeyLockCount : kMaxKeyLockCountAfterForUpdate)) {
     RecordProbe("sql.key_locks_escalated");
     context_.catalog.LockObject(GetSideLock(index, !is_removal), TreeLockMode::kWriteExclusive);
   } else {
     EncodeKey(relationship, values, key_);
-    // A collision costs a wait.
-    const auto hash = static_cast<int64_t>(std::hash<std::string>()(key_) + index.oid);
-    context_.transaction.AcquireAdvisoryLock({.space = kKeyLockSpace, .key = hash, .is_shared = !is_removal},
-                                             /*may_wait=*/true);
+    LockEncodedKey(index, is_removal, /*may_wait=*/true);
   }
   BeginStatement();
 }
+
+void ForeignKeyEnforcer::PrepareToLockKeys(const Table& table) {
+  VisitReferencedIndexes(table, [this](const Index& index) { LockSide(index, /*is_removal=*/true); });
+}
+
+bool ForeignKeyEnforcer::LockReferencedKeys(const Table& table, const Row& row, bool may_wait) {
+  bool is_locked = true;
+  VisitReferencedIndexes(table, [&](const Index& index) {
+    if (!is_locked || std::ranges::any_of(index.columns, [&row](size_t column) { return IsNull(row[column]); })) return;
+    charge_.SetBytes(++for_update_lock_count_ * kKeyLockBytes);
+    EncodeIndexColumns(table, index, row, key_);
+    is_locked = LockEncodedKey(index, /*is_removal=*/true, may_wait);
+  });
+  return is_locked;
+}
+
+void ForeignKeyEnforcer::LockAllReferencedKeys(const Table& table) {
+  VisitReferencedIndexes(table, [this](const Index& index) {
+    context_.catalog.LockObject(GetSideLock(index, /*is_removal=*/false), TreeLockMode::kWriteExclusive);
+  });
+}
+
+void ForeignKeyEnforcer::ExcludeValidationIfOrphan(const KeyChange& change) {
+  const std::shared_ptr<Relationship> relationship =
+      LockRelationship(change.oid, /*is_removal=*/false, TreeLockMode::kRead);
+  if (relationship != nullptr && !HasReferencedRow(*relationship, relationship->ReorderForIndex(change.values))) {
+    context_.catalog.LockObject(change.oid, TreeLockMode::kShared);
+  }
+}
+
+void ForeignKeyEnforcer::ExcludeMovesOfOrphans(Oid oid) { context_.catalog.LockObject(oid, TreeLockMode::kExclusive); }
 
 bool ForeignKeyEnforcer::HasReferencedRow(const Relationship& relationship, const Row& values) {
   EncodeKey(relationship, values, key_);
@@ -213,7 +268,7 @@ bool ForeignKeyEnforcer::HasWrittenReferencedRow(const Relationship& relationshi
   return context_.transaction.Get(tree, key_, stored_value_);
 }
 
-bool ForeignKeyEnforcer::HasReferencingRow(Relationship& relationship, const Row& values) {
+std::optional<std::string> ForeignKeyEnforcer::FindReferencingRow(Relationship& relationship, const Row& values) {
   const absl::Cleanup restore_parameters = [this, parameters = std::exchange(context_.parameters, values)] {
     context_.parameters = parameters;
   };
@@ -221,7 +276,23 @@ bool ForeignKeyEnforcer::HasReferencingRow(Relationship& relationship, const Row
     relationship.reading_scan.emplace(relationship.table, MakeScanRequest(relationship, false), context_);
   TableScanner scanner(*relationship.reading_scan, context_);
   scanner.Open(1);
-  return scanner.ReadRow();
+  return scanner.ReadRow() ? std::optional<std::string>(scanner.GetKey()) : std::nullopt;
+}
+
+bool ForeignKeyEnforcer::HasLastingReference(Relationship& relationship, const Row& values) {
+  engine::Transaction& transaction = context_.transaction;
+  const engine::TreeId tree = relationship.table.primary_key.tree;
+  for (std::optional<std::string> awaited_key;;) {
+    std::optional<std::string> key = FindReferencingRow(relationship, values);
+    if (!key || key == awaited_key) return key.has_value();
+    const size_t savepoint = transaction.CreateSavepoint();
+    // The holder of a stronger table lock takes no row locks. It may only be building an index.
+    if (transaction.TryLockTree(tree, TreeLockMode::kShared)) transaction.LockAndGetLatest(tree, *key, stored_value_);
+    transaction.RollbackToSavepoint(savepoint);
+    transaction.ReleaseSavepoint(savepoint);
+    BeginStatement();
+    awaited_key = std::move(key);
+  }
 }
 
 void ForeignKeyEnforcer::CheckReferencedRow(const Relationship& relationship, const Row& values) {
@@ -243,7 +314,10 @@ void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
   LockKey(*relationship, values, is_removal);
   // The transaction may since have restored the key, or changed the row that referred to it.
   if (HasReferencedRow(*relationship, values)) return;
-  if (std::ranges::none_of(values, IsNull) && !HasReferencingRow(*relationship, values)) return;
+  if (is_removal ? !HasLastingReference(*relationship, values)
+                 : std::ranges::none_of(values, IsNull) && !FindReferencingRow(*relationship, values)) {
+    return;
+  }
   throw MakeViolation(*relationship, values, is_removal, context_);
 }
 
@@ -253,8 +327,11 @@ void ForeignKeyEnforcer::RunAction(Oid oid, ReferentialAction action, const KeyC
       LockRelationship(oid, /*is_removal=*/true, is_restricted ? TreeLockMode::kRead : TreeLockMode::kShared);
   if (relationship == nullptr) return;
   LockKey(*relationship, change.values, /*is_removal=*/true);
-  if (!is_restricted) return ChangeReferencingRows(*relationship, action, change);
-  if (HasReferencingRow(*relationship, change.values))
+  if (!is_restricted) {
+    return context_.authorizer.RunAsOwner(relationship->table,
+                                          [&] { ChangeReferencingRows(*relationship, action, change); });
+  }
+  if (HasLastingReference(*relationship, change.values))
     throw MakeViolation(*relationship, change.values, /*is_removal=*/true, context_);
 }
 
@@ -262,7 +339,8 @@ void ForeignKeyEnforcer::ChangeReferencingRows(Relationship& relationship, Refer
                                                const KeyChange& change) {
   Row parameters = change.values;
   std::ranges::copy(change.new_values, std::back_inserter(parameters));
-  // The scan's snapshot must be the one that its locks are checked against.
+  // The scan finds the latest rows. The engine refuses those that a REPEATABLE READ snapshot does not have.
+  const bool may_restart = context_.isolation == engine::Isolation::kReadCommitted;
   const absl::Cleanup restore_context = [this, old_parameters = std::exchange(context_.parameters, parameters),
                                          isolation =
                                              std::exchange(context_.isolation, engine::Isolation::kReadCommitted)] {
@@ -270,16 +348,29 @@ void ForeignKeyEnforcer::ChangeReferencingRows(Relationship& relationship, Refer
     context_.isolation = isolation;
   };
   context_.has_loaded_first_pages = false;
-  context_.transaction.HideLaterWrites();
   if (!relationship.locking_scan)
     relationship.locking_scan.emplace(relationship.table, MakeScanRequest(relationship, true), context_);
   const bool deletes_rows = action == ReferentialAction::kCascade && change.kind == KeyChange::Kind::kKeyDeleted;
   TableWriter writer(relationship.table, context_,
                      deletes_rows ? std::vector<Assignment>() : MakeAssignments(relationship, action));
-  TableScanner scanner(*relationship.locking_scan, context_);
-  for (scanner.Open(); scanner.ReadLockedRow();) {
-    deletes_rows ? writer.DeleteRow(scanner.GetKey(), scanner.GetRow())
-                 : writer.UpdateRow(scanner.GetKey(), scanner.GetRow());
+  for (int attempt_count = 1;; ++attempt_count) {
+    context_.transaction.HideLaterWrites();
+    bool is_changing_row = false;
+    try {
+      TableScanner scanner(*relationship.locking_scan, context_);
+      for (scanner.Open(); scanner.ReadLockedRow(); is_changing_row = false) {
+        is_changing_row = true;
+        deletes_rows ? writer.DeleteRow(scanner.GetKey(), scanner.GetRow())
+                     : writer.UpdateRow(scanner.GetKey(), scanner.GetRow());
+      }
+      return;
+    } catch (const Error& error) {
+      if (!may_restart || is_changing_row || attempt_count == kMaxActionAttemptCount ||
+          std::string_view(error.sql_state) != sql_state::kSerializationFailure) {
+        throw;
+      }
+    }
+    BeginStatement();
   }
 }
 

@@ -1,8 +1,8 @@
 // Checks foreign keys, and runs their actions, on the latest committed rows and the transaction's own.
 //
-// Who writes a reference takes a shared lock on the referenced key, and who removes that key an exclusive one. Each
-// then reads what the earlier holders have committed. These locks are apart from the row's, so an update of other
-// columns never waits for them.
+// Who writes a reference takes a shared lock on the referenced key, and who removes that key, or locks its row FOR
+// UPDATE, an exclusive one. Each then reads what the earlier holders have committed. These locks are apart from the
+// row's, so an update of other columns never waits for them.
 #pragma once
 
 #include <array>
@@ -54,20 +54,42 @@ class ForeignKeyEnforcer {
   // Throws 23503 unless the statement's snapshot has the row that `values`, of the foreign key's columns, refer to.
   void CheckReferencedRow(const Relationship& relationship, const Row& values);
 
-  void EndTransaction() { key_lock_count_ = 0; }
+  // A validation reads at several snapshots, so it would miss a row that moves behind its scan. For kRowMoved: unless
+  // the row has its referenced row, waits for a running validation, and makes later ones wait for this transaction.
+  void ExcludeValidationIfOrphan(const KeyChange& change);
+  // Precedes the scan of a validation.
+  void ExcludeMovesOfOrphans(Oid oid);
+
+  // For FOR UPDATE. The first precedes the row's lock. The second locks the referenced keys of `row`, and returns false
+  // if it would have to wait but may not. Throws 53200.
+  void PrepareToLockKeys(const Table& table);
+  bool LockReferencedKeys(const Table& table, const Row& row, bool may_wait);
+  // For LOCK TABLE: excludes all new references to `table`.
+  void LockAllReferencedKeys(const Table& table);
+
+  void EndTransaction() {
+    key_lock_count_ = for_update_lock_count_ = 0;
+    charge_.SetBytes(0);
+  }
 
  private:
   void DiscardOutdatedEntries();
   std::shared_ptr<Relationship> LoadRelationship(Oid oid);
   // Locks the table that is read or written. Returns null if the foreign key is gone.
   std::shared_ptr<Relationship> LockRelationship(Oid oid, bool is_removal, engine::TreeLockMode mode);
+  // Locks `key_`. Returns false if it would have to wait but may not.
+  bool LockEncodedKey(const Index& index, bool is_removal, bool may_wait);
+  void LockSide(const Index& index, bool is_removal);
   // The methods below take values in the order of the referenced index. This one also starts a new snapshot.
   void LockKey(const Relationship& relationship, const Row& values, bool is_removal);
   bool HasReferencedRow(const Relationship& relationship, const Row& values);
   // The transaction has written the referenced row, and not erased it. The row's lock then excludes its removers, who
   // also see this transaction's commit.
   bool HasWrittenReferencedRow(const Relationship& relationship, const Row& values);
-  bool HasReferencingRow(Relationship& relationship, const Row& values);
+  // Returns the row's primary key.
+  std::optional<std::string> FindReferencingRow(Relationship& relationship, const Row& values);
+  // Waits for a transaction that is changing such a row, and looks again.
+  bool HasLastingReference(Relationship& relationship, const Row& values);
   void ChangeReferencingRows(Relationship& relationship, ReferentialAction action, const KeyChange& change);
   void BeginStatement();
 
@@ -77,6 +99,9 @@ class ForeignKeyEnforcer {
   absl::flat_hash_map<Oid, std::vector<Oid>> references_by_index_;
   absl::flat_hash_map<Oid, std::shared_ptr<Relationship>> relationships_;
   size_t key_lock_count_ = 0;
+  // These locks are charged instead of being escalated.
+  size_t for_update_lock_count_ = 0;
+  engine::MemoryCharge charge_{context_.work_memory_quota};
   std::string key_;
   std::string stored_value_;
 };

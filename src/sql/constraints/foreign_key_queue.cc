@@ -39,6 +39,19 @@ bool HaveSameValues(const Table& table, std::span<const size_t> columns, std::sp
   return old_bytes == new_bytes;
 }
 
+// Whether the action may leave rows with the removed key: it may be their default, or their type may round to it.
+bool MayKeepReferences(const Relationship& relationship, ReferentialAction action, const KeyChange& change) {
+  if (action != ReferentialAction::kCascade) return action == ReferentialAction::kSetDefault;
+  if (change.kind != kKeyUpdated) return false;
+  for (size_t position = 0; position < relationship.key_positions.size(); ++position) {
+    const Type type = relationship.table.columns[relationship.key.columns[relationship.key_positions[position]]].type;
+    if (type != Type{type.id} &&
+        type != relationship.referenced_table.GetKeyType(relationship.referenced_index, position))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 ForeignKeyQueue::ForeignKeyQueue(ExecutionContext& context)
@@ -61,24 +74,20 @@ void ForeignKeyQueue::UpdateCharge() {
   charge_.SetBytes(change_bytes_ + deferred_bytes_);
 }
 
-// As in PostgreSQL, a replaced row is checked at the position of its replacement. Its earlier check is not dropped but
-// runs last, so no constraint depends on that order.
+// As in PostgreSQL, a replaced row is checked at the position of its replacement, and its earlier check is dropped.
 void ForeignKeyQueue::ProcessChanges() {
   is_processing_ = true;
-  std::vector<KeyChange> superseded_changes;
   // An action adds changes of its own.
   for (size_t index = 0; index < changes_.size();) {
     if (IsRemoval(changes_[index])) {
       index = ProcessRemovals(index);
       continue;
     }
-    const auto replacement = replacement_indexes_.find(changes_[index].row_hash);
-    const bool is_superseded = replacement != replacement_indexes_.end() && replacement->second > index;
-    KeyChange change = std::move(changes_[index++]);
-    change.kind == kReferenceWritten&& is_superseded ? superseded_changes.push_back(std::move(change))
-                                                     : ProcessReference(change);
+    const auto replacement = replacement_indexes_.find({changes_[index].oid, changes_[index].row});
+    const bool is_replaced = replacement != replacement_indexes_.end() && replacement->second > index;
+    const KeyChange change = std::move(changes_[index++]);
+    if (change.kind != kReferenceWritten || !is_replaced) ProcessReference(change);
   }
-  for (const KeyChange& change : superseded_changes) ProcessReference(change);
   RestoreState(GetState());
 }
 
@@ -86,6 +95,7 @@ void ForeignKeyQueue::ProcessReference(const KeyChange& change) {
   const std::shared_ptr<Relationship> relationship = enforcer_->FindRelationship(change.oid);
   if (relationship == nullptr) return;
   if (change.kind == kReferenceWritten) return CheckOrDefer(change, relationship->key);
+  if (change.kind == kRowMoved) return enforcer_->ExcludeValidationIfOrphan(change);
   if (IsDeferred(relationship->key)) Defer(change);
 }
 
@@ -94,7 +104,7 @@ size_t ForeignKeyQueue::ProcessRemovals(size_t index) {
   std::vector<KeyChange> removals;
   std::vector<std::pair<Oid, size_t>> references;
   const auto is_of_same_row = [&](const KeyChange& change) {
-    return IsRemoval(change) && change.row_hash == removals.front().row_hash &&
+    return IsRemoval(change) && change.row == removals.front().row &&
            std::ranges::count(removals, change.oid, &KeyChange::oid) == 0;
   };
   do {
@@ -114,8 +124,11 @@ size_t ForeignKeyQueue::ProcessRemovals(size_t index) {
       continue;
     }
     enforcer_->RunAction(oid, action, change);
-    // The default may be the removed key. As in PostgreSQL, this check is never deferred.
-    if (action == ReferentialAction::kSetDefault) enforcer_->CheckChange({kKeyRemoved, oid, change.values});
+    if (!MayKeepReferences(*relationship, action, change)) continue;
+    const KeyChange removal{kKeyRemoved, oid, change.values};
+    // As in PostgreSQL, the check after SET DEFAULT is never deferred.
+    action == ReferentialAction::kSetDefault ? enforcer_->CheckChange(removal)
+                                             : CheckOrDefer(removal, relationship->key);
   }
   return index;
 }
@@ -135,25 +148,37 @@ bool ForeignKeyQueue::IsDeferred(const ForeignKey& key) const {
   return are_all_deferred_.value_or(key.is_initially_deferred);
 }
 
-// The checks that PostgreSQL would skip run last: those of replaced rows, and those that have run already.
+// The checks of replaced rows are skipped. Those that have run already, which PostgreSQL would skip too, run last.
 void ForeignKeyQueue::RunChecks(std::span<const Oid> oids) {
-  std::vector<bool> are_superseded(deferred_changes_.size());
-  absl::flat_hash_set<std::pair<Oid, size_t>> replaced_rows;
+  enum class Pass : uint8_t { kFirst, kLast, kNone };
+  std::vector<Pass> passes(deferred_changes_.size());
+  absl::flat_hash_set<std::pair<Oid, RowId>> replaced_rows;
   absl::flat_hash_set<Oid> checked_oids;
   for (size_t index = deferred_changes_.size(); index-- > 0;) {
     const KeyChange& change = deferred_changes_[index];
-    if (change.kind == kRowReplaced) replaced_rows.emplace(change.oid, change.row_hash);
+    if (change.kind == kRowReplaced) replaced_rows.emplace(change.oid, change.row);
     if (change.kind == kChecksRun) checked_oids.insert(change.oid);
-    are_superseded[index] = checked_oids.contains(0) || checked_oids.contains(change.oid) ||
-                            (change.kind == kReferenceWritten && replaced_rows.contains({change.oid, change.row_hash}));
+    if (change.kind == kRowReplaced || change.kind == kChecksRun ||
+        (change.kind == kReferenceWritten && replaced_rows.contains({change.oid, change.row}))) {
+      passes[index] = Pass::kNone;
+    } else if (checked_oids.contains(0) || checked_oids.contains(change.oid)) {
+      passes[index] = Pass::kLast;
+    }
   }
-  for (const bool is_superseded : {false, true}) {
+  for (const Pass pass : {Pass::kFirst, Pass::kLast}) {
     for (size_t index = 0; index < deferred_changes_.size(); ++index) {
       const KeyChange& change = deferred_changes_[index];
-      if (are_superseded[index] != is_superseded || change.kind == kRowReplaced || change.kind == kChecksRun) continue;
+      if (passes[index] != pass) continue;
       if (oids.empty() || std::ranges::count(oids, change.oid) > 0) enforcer_->CheckChange(change);
     }
   }
+}
+
+void ForeignKeyQueue::RunDeferredChecks() {
+  if (!changes_.empty()) {
+    throw Error(sql_state::kInternalError, "cannot commit with {} unprocessed foreign key changes", changes_.size());
+  }
+  RunChecks({});
 }
 
 void ForeignKeyQueue::SetConstraintModes(std::span<const Oid> oids, bool is_deferred) {
@@ -200,6 +225,8 @@ bool CanAffectForeignKeys(const Table& table, const ColumnSet* changed_columns) 
            });
   };
   return std::ranges::any_of(table.foreign_keys, has_changed_column, &ForeignKey::columns) ||
+         (!std::ranges::all_of(table.foreign_keys, &ForeignKey::is_validated) &&
+          has_changed_column(table.primary_key.columns)) ||
          std::ranges::any_of(table.ListIndexes(), [&](const Index* index) {
            return index->is_referenced && has_changed_column(index->columns);
          });
@@ -214,27 +241,33 @@ bool ForeignKeyQueue::IsRewrite(const Table& table, std::string_view key) {
 void ForeignKeyQueue::AddRowChange(const Table& table, const RowChange& change) {
   const std::span<const Value> old_row = change.old_row;
   const std::span<const Value> new_row = change.new_row;
-  const auto hash_row = [&table](std::string_view key) { return std::hash<std::string_view>()(key) + table.oid; };
+  const auto make_row_id = [&table](std::string_view key) {
+    return RowId(table.primary_key.tree, engine::ComputeKeyFingerprint(key));
+  };
   const auto queue_removal = [&](const Index& index) {
     if (!index.is_referenced || old_row.empty() || HaveSameValues(table, index.columns, old_row, new_row)) return;
     Row values = SelectColumns(old_row, index.columns);
     if (std::ranges::any_of(values, IsNull)) return;
     AddChange({new_row.empty() ? kKeyDeleted : kKeyUpdated, index.oid, std::move(values),
-               SelectColumns(new_row, index.columns), hash_row(change.old_key)});
+               SelectColumns(new_row, index.columns), make_row_id(change.old_key)});
   };
   queue_removal(table.primary_key);
   std::ranges::for_each(table.indexes, queue_removal);
   const auto is_replaced = [&](const ForeignKey& key) { return change.is_rewrite && CanBePending(key); };
   for (const ForeignKey& key : table.foreign_keys) {
     if (!is_replaced(key)) continue;
-    replacement_indexes_[hash_row(change.old_key)] = changes_.size();
-    AddChange({.kind = kRowReplaced, .oid = key.oid, .row_hash = hash_row(change.old_key)});
+    const RowId row = make_row_id(change.old_key);
+    replacement_indexes_[{key.oid, row}] = changes_.size();
+    AddChange({.kind = kRowReplaced, .oid = key.oid, .row = row});
   }
   for (const ForeignKey& key : table.foreign_keys) {
-    if (new_row.empty() || (!is_replaced(key) && HaveSameValues(table, key.columns, old_row, new_row))) continue;
+    if (new_row.empty()) continue;
+    const bool is_written = is_replaced(key) || !HaveSameValues(table, key.columns, old_row, new_row);
+    if (!is_written && (key.is_validated || change.old_key == change.new_key)) continue;
     Row values = SelectColumns(new_row, key.columns);
     if (NeedsReferencedRow(key, values))
-      AddChange({kReferenceWritten, key.oid, std::move(values), {}, hash_row(change.new_key)});
+      AddChange(
+          {is_written ? kReferenceWritten : kRowMoved, key.oid, std::move(values), {}, make_row_id(change.new_key)});
   }
 }
 

@@ -9,9 +9,13 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "engine/btree/key_fingerprint.h"
 #include "sql/catalog/table.h"
 
 namespace hexad::sql {
+
+// A table's tree, and a row's key in it.
+using RowId = std::pair<engine::TreeId, engine::KeyFingerprint>;
 
 struct KeyChange {
   enum class Kind : uint8_t {
@@ -22,7 +26,9 @@ struct KeyChange {
     kKeyUpdated,
     // Such a key is gone, and no action applies, so no row may refer to it.
     kKeyRemoved,
-    // The last two only order the checks. A referencing row that the transaction had written is updated or deleted.
+    // A row has a new primary key and the same `values`, and the foreign key is not validated.
+    kRowMoved,
+    // A referencing row that the transaction had written is updated or deleted, which cancels its earlier checks.
     kRowReplaced,
     // SET CONSTRAINTS has run the earlier checks of the foreign key, or of all if `oid` is 0.
     kChecksRun,
@@ -34,8 +40,7 @@ struct KeyChange {
   Row values;
   // Of kKeyUpdated.
   Row new_values;
-  // Identifies the changed row. A collision only affects which of several violations is reported.
-  size_t row_hash = 0;
+  RowId row;
 };
 
 // One row's insertion, update or deletion. The old or the new members are empty if that version does not exist.
@@ -64,7 +69,7 @@ class ForeignKeyQueue {
   explicit ForeignKeyQueue(ExecutionContext& context);
   ~ForeignKeyQueue();
 
-  // Precedes an update or a deletion of the row with `key`. True if the change can affect the order of pending checks.
+  // Precedes an update or a deletion of the row with `key`. True if the change can replace a pending check.
   bool IsRewrite(const Table& table, std::string_view key);
   // Queues what `change` needs. Throws 53200 beyond the work memory limit.
   void AddRowChange(const Table& table, const RowChange& change);
@@ -74,11 +79,17 @@ class ForeignKeyQueue {
       ProcessChanges();
     }
   }
-  [[nodiscard]] bool HasDeferredChecks() const { return !deferred_changes_.empty(); }
-  // Precedes the commit. Throws 23503.
-  void RunDeferredChecks() { RunChecks({}); }
+  [[nodiscard]] bool HasPendingChanges() const { return !deferred_changes_.empty() || !changes_.empty(); }
+  // Precedes the commit. Throws 23503, and XX000 if a statement has changes that FinishStatement has not processed.
+  void RunDeferredChecks();
   // An empty `oids` means all. Runs the checks that become immediate.
   void SetConstraintModes(std::span<const Oid> oids, bool is_deferred);
+
+  // For FOR UPDATE and LOCK TABLE, which exclude new references until the transaction ends.
+  ForeignKeyEnforcer& GetEnforcer() {
+    is_in_use_ = true;
+    return *enforcer_;
+  }
 
   [[nodiscard]] State GetState() const { return {deferred_changes_.size(), are_all_deferred_, modes_}; }
   // Also discards the changes of a failed statement.
@@ -111,8 +122,8 @@ class ForeignKeyQueue {
   bool is_in_use_ = false;
   bool is_processing_ = false;
   std::vector<KeyChange> changes_;
-  // By row_hash, the index in `changes_` of the last kRowReplaced.
-  absl::flat_hash_map<size_t, size_t> replacement_indexes_;
+  // By foreign key and row, the index in `changes_` of the last kRowReplaced.
+  absl::flat_hash_map<std::pair<Oid, RowId>, size_t> replacement_indexes_;
   // They stay until the transaction ends, because a rollback to a savepoint can undo a check's premises.
   std::vector<KeyChange> deferred_changes_;
   size_t change_bytes_ = 0;

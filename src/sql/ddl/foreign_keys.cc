@@ -125,6 +125,7 @@ ForeignKey& AddForeignKey(ExecutionContext& context, Table& table, const Declare
 
 void ValidateForeignKey(ExecutionContext& context, Oid oid) {
   ForeignKeyEnforcer enforcer(context);
+  enforcer.ExcludeMovesOfOrphans(oid);
   std::shared_ptr<Relationship> relationship = enforcer.FindRelationship(oid);
   for (std::optional<engine::TreeId> locked_tree; locked_tree != relationship->referenced_table.primary_key.tree;) {
     locked_tree = relationship->referenced_table.primary_key.tree;
@@ -162,11 +163,16 @@ void DropReferences(ExecutionContext& context, const Table& table, std::optional
   }
 }
 
+// It takes no snapshot, so a REPEATABLE READ transaction can still lock its tables before it has one.
 std::unique_ptr<Plan> PlanSetConstraints(const SessionState& session, const PgQuery__ConstraintsSetStmt& statement) {
-  return std::make_unique<CommandPlan>(StatementClass::kRead, "SET CONSTRAINTS", [session, &statement] {
+  return std::make_unique<CommandPlan>(StatementClass::kSession, "SET CONSTRAINTS", [session, &statement] {
     if (session.block.GetStatus() == TransactionStatus::kIdle && !session.block.IsInImplicitBlock()) {
       session.context.SendWarning(sql_state::kNoActiveSqlTransaction,
                                   "SET CONSTRAINTS can only be used in transaction blocks");
+    }
+    if (statement.n_constraints > 0) {
+      session.block.BeginEngineTransaction();
+      BeginLatestSnapshot(session.context);
     }
     const bool is_deferred = statement.deferred != 0;
     std::vector<Oid> oids;

@@ -1,13 +1,15 @@
+#include "sql/constraints/foreign_key_enforcer.h"
 #include "sql/ddl/statements.h"
 #include "sql/privileges/authorizer.h"
 
 namespace hexad::sql {
 namespace {
 
-// PostgreSQL's numbers of ACCESS SHARE, ROW EXCLUSIVE, SHARE UPDATE EXCLUSIVE and ACCESS EXCLUSIVE.
+// PostgreSQL's numbers of ACCESS SHARE, ROW EXCLUSIVE, SHARE UPDATE EXCLUSIVE, EXCLUSIVE and ACCESS EXCLUSIVE.
 constexpr int kAccessShare = 1;
 constexpr int kRowExclusive = 3;
 constexpr int kShareUpdateExclusive = 4;
+constexpr int kExclusive = 7;
 constexpr int kAccessExclusive = 8;
 
 engine::TreeLockMode ConvertMode(int mode) {
@@ -34,7 +36,10 @@ void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
     }
     RejectFeatureIf(table->IsView(), "LOCK of a view");
     context.authorizer.CheckPrivilege(*table, GetSufficientPrivileges(mode));
-    if (std::exchange(locked_tree, table->primary_key.tree) == table->primary_key.tree) return;
+    if (std::exchange(locked_tree, table->primary_key.tree) == table->primary_key.tree) {
+      if (mode == kExclusive) context.foreign_keys.GetEnforcer().LockAllReferencedKeys(*table);
+      return;
+    }
     context.transaction.LockTree(*locked_tree, ConvertMode(mode));
     if (mode == kShareUpdateExclusive) context.catalog.LockObject(table->oid, engine::TreeLockMode::kExclusive);
     if (mode > kAccessShare) context.transaction.ObserveExclusiveHolders(*locked_tree);

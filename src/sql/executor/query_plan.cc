@@ -82,6 +82,8 @@ class QueryPlan final : public Plan {
   // A write runs to completion before it returns its first row, so a row limit never leaves it half done.
   Outcome Execute() override {
     program_.context->has_loaded_first_pages = false;
+    // An insertion or a function may wait before the first read.
+    if (UsesTables()) program_.context->transaction.AcquireStatementSnapshot();
     auto stream = std::make_unique<QueryStream>(program_);
     if (statement_class != StatementClass::kWrite) return {.rows = std::move(stream)};
     auto rows = returns_rows ? std::make_unique<RowBuffer>(result_columns, *program_.context, "RETURNING") : nullptr;

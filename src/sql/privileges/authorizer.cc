@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "absl/cleanup/cleanup.h"
 #include "sql/privileges/audit_log.h"
 
 namespace hexad::sql {
@@ -49,11 +50,38 @@ void Authorizer::UpdateRoles() {
   if (generation == catalog_generation_ && current_role_ == GetCurrentRole()) return;
   // After SET ROLE the membership may have been revoked, or the name given to another role.
   const std::string& role = context_.settings.GetValues().role;
-  const std::string principal = role.empty() || MaySetRole(role) ? GetCurrentPrincipal() : std::string(kPublicRole);
+  const std::string principal = acting_owner_ != nullptr           ? acting_owner_->principal
+                                : role.empty() || MaySetRole(role) ? GetCurrentPrincipal()
+                                                                   : std::string(kPublicRole);
   inherited_roles_ = ListInheritedRoles(GetRolesPart()->roles, principal);
   catalog_generation_ = generation;
   current_role_ = GetCurrentRole();
   ++version_;
+}
+
+void Authorizer::RunAsOwner(const Table& table, absl::FunctionRef<void()> run) {
+  // A table that records no owner belongs to the unrestricted users.
+  const ActingOwner owner{.principal = table.owner,
+                          .name = table.owner.empty() ? GetCurrentRole() : std::string(GetPrincipalName(table.owner)),
+                          .is_restricted = !table.owner.empty() && !IsUnrestrictedUser(table.owner),
+                          .may_show_values = MayShowValues(table)};
+  const absl::Cleanup restore_role =
+      [this, previous_owner = std::exchange(acting_owner_, &owner), generation = std::exchange(catalog_generation_, 0),
+       role = std::exchange(current_role_, {}), roles = std::exchange(inherited_roles_, {})]() mutable {
+        acting_owner_ = previous_owner;
+        catalog_generation_ = generation;
+        current_role_ = std::move(role);
+        inherited_roles_ = std::move(roles);
+      };
+  run();
+}
+
+// A member of a role can give it an object, so the role gains nothing from an unrestricted user of the same name.
+bool Authorizer::IsUnrestrictedUser(const std::string& principal) {
+  if (context_.catalog.GetPart(kRolesKey)->roles.contains(principal)) return false;
+  const std::string name(GetPrincipalName(principal));
+  const std::optional<UserIdentity> user = FindUser(name);
+  return user && !user->is_restricted && MakePrincipal(name, user->principal_id) == principal;
 }
 
 uint64_t Authorizer::GetVersion() {
@@ -102,6 +130,7 @@ bool Authorizer::HasPrivilege(const Sequence& sequence, Privileges privileges) {
 }
 
 bool Authorizer::MayShowValues(const Table& table) const {
+  if (acting_owner_ != nullptr) return acting_owner_->may_show_values;
   return !IsRestricted() || (current_role_ == GetCurrentRole() &&
                              (GetPrivileges(inherited_roles_, table.owner, table.access) & privilege::kSelect) != 0);
 }
@@ -166,10 +195,7 @@ void Authorizer::CheckViewOwnerMayRead(const std::string& view_owner, const Tabl
   if ((GetPrivileges(ListInheritedRoles(part->roles, view_owner), protection.owner, protection.access) &
        privilege::kSelect) != 0)
     return;
-  // A member of a role can give it a view, so the role gains nothing from an unrestricted user of the same name.
-  const std::string name(GetPrincipalName(view_owner));
-  const std::optional<UserIdentity> user = part->roles.contains(view_owner) ? std::nullopt : FindUser(name);
-  if (user && !user->is_restricted && MakePrincipal(name, user->principal_id) == view_owner) return;
+  if (IsUnrestrictedUser(view_owner)) return;
   Refuse(FormatRefusal(table.GetKindName(), table.name, privilege::kSelect));
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "absl/functional/function_ref.h"
 #include "sql/catalog/catalog.h"
 #include "sql/privileges/principal.h"
 
@@ -22,17 +23,23 @@ class Authorizer {
  public:
   explicit Authorizer(ExecutionContext& context) : context_(context) {}
 
-  // False while the user is unrestricted and has set no role.
+  // False while the user is unrestricted and has set no role, or RunAsOwner acts for such a user.
   [[nodiscard]] bool IsRestricted() const {
+    if (acting_owner_ != nullptr) [[unlikely]] {
+      return acting_owner_->is_restricted;
+    }
     return context_.session_options.is_restricted_user || !context_.settings.GetValues().role.empty();
   }
   // current_user.
   [[nodiscard]] const std::string& GetCurrentRole() const {
+    if (acting_owner_ != nullptr) return acting_owner_->name;
     const std::string& role = context_.settings.GetValues().role;
     return role.empty() ? context_.session_options.user : role;
   }
   // The owner of a new object.
   std::string GetCurrentPrincipal() { return ResolvePrincipal(GetCurrentRole()); }
+  // For a referential action: calls `run` with the owner of `table` as the current role.
+  void RunAsOwner(const Table& table, absl::FunctionRef<void()> run);
   // Changes whenever the result of a check may. Never 0.
   uint64_t GetVersion();
 
@@ -73,6 +80,15 @@ class Authorizer {
   [[noreturn]] void Refuse(std::string_view message) const;
 
  private:
+  struct ActingOwner {
+    std::string principal;
+    std::string name;
+    bool is_restricted;
+    // MayShowValues for the session's own role, which gets the errors.
+    bool may_show_values;
+  };
+
+  bool IsUnrestrictedUser(const std::string& principal);
   // What decides the privileges on an object. A copy, since a later lookup may free the original.
   struct Protection {
     std::string schema;
@@ -104,6 +120,7 @@ class Authorizer {
   std::string current_role_;
   std::set<std::string, std::less<>> inherited_roles_;
   uint64_t version_ = 0;
+  const ActingOwner* acting_owner_ = nullptr;
   bool is_binding_view_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "runtime/probe.h"
+#include "sql/session/statement_runner.h"
 
 namespace hexad::sql {
 namespace {
@@ -53,6 +54,7 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   if (!context_.transaction.TryDeferStatement()) return false;
   if (IsEmpty()) {
     foreign_key_state_ = context_.foreign_keys.GetState();
+    context_.sequence_draws.StartRecording();
     if (auto& spare_entries = GetSpareEntries(); !spare_entries.empty()) {
       entries_ = std::move(spare_entries.back());
       spare_entries.pop_back();
@@ -61,6 +63,7 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   if (entry_count_ == entries_.size()) entries_.emplace_back();
   Entry& entry = entries_[entry_count_++];
   entry.statement = statement;
+  entry.table_oid = 0;
   entry.parameter_count = parameters.size();
   if (entry.parameters.size() < parameters.size()) entry.parameters.resize(parameters.size());
   for (size_t index = 0; index < parameters.size(); ++index) AssignValue(parameters[index], entry.parameters[index]);
@@ -68,29 +71,49 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   return true;
 }
 
-void DeferredStatements::CheckOutcome(uint64_t row_count) const {
-  const Plan& plan = *entries_[entry_count_ - 1].statement->plan;
-  if (row_count != 1 || !plan.can_defer_locks) ThrowChangedOutcome(plan);
+void DeferredStatements::CheckOutcome(uint64_t row_count) {
+  Entry& entry = entries_[entry_count_ - 1];
+  if (row_count != 1) ThrowChangedOutcome(*entry.statement->plan);
+  CheckPlan(entry, /*is_deferred=*/true);
+}
+
+void DeferredStatements::CheckPlan(Entry& entry, bool is_deferred) {
+  const Plan& plan = *entry.statement->plan;
+  if (plan.table == nullptr || (is_deferred && !plan.can_defer_locks) ||
+      (entry.table_oid != 0 && entry.table_oid != plan.table->oid)) {
+    ThrowChangedOutcome(plan);
+  }
+  entry.table_oid = plan.table->oid;
 }
 
 bool DeferredStatements::TryRunRevealed(SessionPortal& portal) {
   if (!TryAddStatement(portal)) return false;
   are_revealed_ = true;
-  if (TryWithoutLocks([this] { RunStatement(entries_[entry_count_ - 1], /*is_deferred=*/true); })) return true;
+  if (TryWithoutLocks([this] { RunEntry(entries_[entry_count_ - 1], /*is_deferred=*/true); })) return true;
   RepeatWithLocks(entry_count_ - 1);
   return false;
 }
 
-void DeferredStatements::RunStatement(Entry& entry, bool is_deferred) {
-  preparer_.BeginDataStatement(*entry.statement);
-  const PlanLease lease = preparer_.LeasePlan(*entry.statement);
-  Plan& plan = *lease.GetPlan();
-  if (is_deferred && !plan.can_defer_locks) ThrowChangedOutcome(plan);
+void DeferredStatements::RunEntry(Entry& entry, bool is_deferred) {
   context_.has_loaded_first_pages = false;
-  context_.parameters = std::span(entry.parameters).first(entry.parameter_count);
   const absl::Cleanup clear_parameters = [this] { context_.parameters = {}; };
-  if (plan.Execute().row_count != 1) ThrowChangedOutcome(plan);
-  context_.foreign_keys.FinishStatement();
+  const auto check_plan = [&] { CheckPlan(entry, is_deferred); };
+  const StatementResult result = RunStatement(
+      *entry.statement, std::span(entry.parameters).first(entry.parameter_count), preparer_, context_, check_plan);
+  // Leasing the plan may have replaced it.
+  check_plan();
+  if (result.outcome.row_count != 1) ThrowChangedOutcome(*entry.statement->plan);
+}
+
+void DeferredStatements::RunPlanningStep(absl::FunctionRef<void()> step) {
+  if (!are_revealed_) return step();
+  try {
+    return step();
+  } catch (const Error& error) {
+    if (std::string_view(error.sql_state) != sql_state::kLockNotAvailable) throw;
+  }
+  AcquireLocks();
+  step();
 }
 
 void DeferredStatements::AcquireLocks() {
@@ -98,7 +121,7 @@ void DeferredStatements::AcquireLocks() {
     context_.transaction.ResumeStatement(context_.deadline);
     context_.transaction.AcquireDeferredLocks([this](size_t index) {
       RecordProbe("sql.deferred_statement_repeated");
-      RunStatement(entries_[index], /*is_deferred=*/true);
+      RunEntry(entries_[index], /*is_deferred=*/true);
     });
   };
   if (!are_revealed_) {
@@ -106,6 +129,7 @@ void DeferredStatements::AcquireLocks() {
   } else if (!TryWithoutLocks(acquire_locks)) {
     RepeatWithLocks(entry_count_);
   }
+  context_.sequence_draws.Clear();
   ClearEntries();
 }
 
@@ -113,10 +137,15 @@ void DeferredStatements::RepeatWithLocks(size_t count) {
   RecordProbe("sql.revealed_statements_undone");
   const absl::Cleanup clear_entries = [this] { ClearEntries(); };
   RollBackWrites();
-  for (Entry& entry : std::span(entries_).first(count)) RunStatement(entry, /*is_deferred=*/false);
+  for (Entry& entry : std::span(entries_).first(count)) RunEntry(entry, /*is_deferred=*/false);
 }
 
 void DeferredStatements::UndoStatements() {
+  UndoStatementsForRepetition();
+  context_.sequence_draws.Clear();
+}
+
+void DeferredStatements::UndoStatementsForRepetition() {
   if (IsEmpty()) return;
   RollBackWrites();
   ClearEntries();
@@ -125,6 +154,7 @@ void DeferredStatements::UndoStatements() {
 void DeferredStatements::RollBackWrites() {
   context_.transaction.UndoDeferredStatements();
   context_.foreign_keys.RestoreState(foreign_key_state_);
+  context_.sequence_draws.Rewind();
 }
 
 void DeferredStatements::ClearEntries() {

@@ -29,7 +29,7 @@ class DeferredStatements {
   // Returns true if the portal's next execution takes no row locks. The caller passes its result to CheckOutcome.
   bool TryAddUnrevealed(SessionPortal& portal) { return !are_revealed_ && TryAddStatement(portal); }
   // Throws 40001 unless the last statement has written one row, and its plan can still be deferred.
-  void CheckOutcome(uint64_t row_count) const;
+  void CheckOutcome(uint64_t row_count);
   // Requires MayReveal.
   void RevealStatements() { are_revealed_ = !IsEmpty(); }
   // Requires MayReveal. Returns true if the portal's statement has written one row without its lock. Otherwise that
@@ -39,8 +39,12 @@ class DeferredStatements {
   // Takes the locks, and repeats the statements whose rows have changed. Revealed statements throw their own errors,
   // and 40001 if they no longer write one row.
   void AcquireLocks();
-  // Rolls the statements back, if there are any.
+  // Runs `step`, which may wait for a table lock. If the revealed statements forbid that wait, takes their locks and
+  // runs `step` again.
+  void RunPlanningStep(absl::FunctionRef<void()> step);
+  // Both roll the statements back, if there are any. After the second, they draw the same sequence values again.
   void UndoStatements();
+  void UndoStatementsForRepetition();
 
  private:
   struct Entry {
@@ -48,14 +52,18 @@ class DeferredStatements {
     // Those from `parameter_count` on only keep their capacity.
     Row parameters;
     size_t parameter_count = 0;
+    // The table that its first execution has written, or 0 before that.
+    Oid table_oid = 0;
   };
 
   // The vectors that this thread's sessions have used last, which are still in the processor's cache.
   static std::vector<std::vector<Entry>>& GetSpareEntries();
 
   bool TryAddStatement(SessionPortal& portal);
-  // Throws 40001 unless it writes one row, and if `is_deferred` but the statement's new plan cannot be deferred.
-  void RunStatement(Entry& entry, bool is_deferred);
+  // Throws 40001 if the statement's name now means another table, or if `is_deferred` but its plan cannot be deferred.
+  static void CheckPlan(Entry& entry, bool is_deferred);
+  // Throws as CheckPlan does, and 40001 unless the statement writes one row.
+  void RunEntry(Entry& entry, bool is_deferred);
   // Undoes all statements, and runs the first `count` again with ordinary locking.
   void RepeatWithLocks(size_t count);
   void RollBackWrites();

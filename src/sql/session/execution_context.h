@@ -8,6 +8,7 @@
 #include "engine/memory_quota.h"
 #include "engine/speculative_reader.h"
 #include "sql/session.h"
+#include "sql/session/sequence_draw_log.h"
 #include "sql/session/settings.h"
 
 namespace hexad::sql {
@@ -47,6 +48,7 @@ struct ExecutionContext {
   // For currval, by the sequence's OID, and for lastval.
   absl::flat_hash_map<Oid, int64_t> sequence_values;
   Oid last_sequence = 0;
+  SequenceDrawLog sequence_draws;
 
   // Of the current transaction.
   engine::Isolation isolation = engine::Isolation::kReadCommitted;

@@ -18,6 +18,13 @@ void PortalSet::CloseSince(uint64_t mark) {
     portals_.back().EndExecution(SessionPortal::State::kClosed);
 }
 
+void PortalSet::CloseStarted() {
+  for (auto entry = portals_.begin(); entry != portals_.end();) {
+    SessionPortal& portal = *entry++;
+    if (portal.plan_.GetPlan() != nullptr) portal.EndExecution(SessionPortal::State::kClosed);
+  }
+}
+
 void PortalSet::FailSince(uint64_t mark) {
   for (SessionPortal& portal : portals_) {
     if (portal.mark_ >= mark) portal.EndExecution(SessionPortal::State::kFailed);
@@ -111,6 +118,9 @@ size_t SessionPortal::GetRetainedBytes() const {
 }
 
 void SessionPortal::Open(PlanLease plan, bool has_source) {
+  if (plan->statement_class == StatementClass::kWrite) {
+    throw Error(sql_state::kInternalError, "a portal that writes was opened before its execution");
+  }
   plan_ = std::move(plan);
   if (plan_->UsesTables()) {
     view_ = context_.transaction.SaveReadView();

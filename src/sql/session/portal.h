@@ -61,7 +61,7 @@ class SessionPortal final
   void EndExecution(State state);
 
   // Saves the view of the current statement, which is an execution of `plan`, and becomes opened. `has_source` says
-  // that it reads a table or a system view.
+  // that it reads a table or a system view. Throws XX000 if the plan writes.
   void Open(PlanLease plan, bool has_source);
   // Null if the remaining rows depend on no view.
   [[nodiscard]] const engine::ReadView* GetView() const { return view_.get(); }
@@ -116,6 +116,8 @@ class PortalSet {
   void CloseSince(uint64_t mark);
   void FailSince(uint64_t mark);
   void CloseAll() { CloseSince(0); }
+  // Closes the opened and the suspended portals.
+  void CloseStarted();
 
   // Charges the plan that the portals of `statement` keep when it gets a new one. Throws 53200.
   void ChargeReplacedPlan(const SessionStatement& statement, RetainedMemory& memory);

@@ -17,6 +17,7 @@
 #include "sql/session/session_statement.h"
 #include "sql/session/startup_parameters.h"
 #include "sql/session/statement_preparer.h"
+#include "sql/session/statement_runner.h"
 #include "sql/session/worker_pool.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/feature_check.h"
@@ -120,7 +121,8 @@ class SqlSession final : public Session {
       statement->SetSignature(std::make_shared<StatementSignature>(
           StatementSignature{.parameter_types = {parameter_types.begin(), parameter_types.end()}}));
     } else {
-      preparer_.RunPreparationStep([&] { preparer_.PlanNewStatement(*statement, parameter_types); });
+      preparer_.RunPreparationStep(
+          [&] { deferred_.RunPlanningStep([&] { preparer_.PlanNewStatement(*statement, parameter_types); }); });
       const Duration timeout = settings_.GetValues().statement_timeout;
       if (timeout != Duration::zero() && preparer_.GetPreparationDuration() >= timeout &&
           IsDataStatement(*statement->syntax)) {
@@ -184,11 +186,10 @@ class SqlSession final : public Session {
     SessionStatement& statement = *portal.GetStatement();
     portal.ChargeMemory();
     if (statement.plan == nullptr || !IsDataStatement(*statement.syntax)) return;
-    // As in PostgreSQL, a write or a COPY takes its snapshot when it is executed.
+    // As in PostgreSQL, a write, also in WITH, or a COPY takes its snapshot when it is executed.
     const ast::Node& root = statement.syntax->GetRoot();
-    if (root.node_case != HEXAD_AST_KIND(SELECT_STMT)) {
-      preparer_.BeginPlanning(*statement.syntax);
-      return;
+    if (root.node_case != HEXAD_AST_KIND(SELECT_STMT) || statement.plan->statement_class == StatementClass::kWrite) {
+      return deferred_.RunPlanningStep([&] { preparer_.BeginPlanning(*statement.syntax); });
     }
     block_.EnsureStarted();
     preparer_.ResetStatementLimits();
@@ -246,7 +247,7 @@ class SqlSession final : public Session {
     if (deferred_.MayReveal()) deferred_.RevealStatements();
     return deferred_.MayReveal();
   }
-  void UndoDeferredStatements() override { deferred_.UndoStatements(); }
+  void UndoDeferredStatements() override { deferred_.UndoStatementsForRepetition(); }
   [[nodiscard]] bool IsBlockingOthers() const override {
     return block_.HasEngineTransaction() && transaction_->IsBlockingOthers();
   }
@@ -359,19 +360,14 @@ class SqlSession final : public Session {
   }
 
   ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
-    const StatementClass statement_class = statement.plan->statement_class;
-    if (statement_class != StatementClass::kSession && statement_class != StatementClass::kTransactionExit) {
-      preparer_.BeginDataStatement(statement);
+    auto [lease, outcome] = RunStatement(statement, portal.GetParameters(), preparer_, context_, [&] {
       context_.has_loaded_first_pages = pipeline_ != nullptr && statement.plan->table != nullptr &&
                                         context_.speculative_reader.ExpectsCacheMisses() &&
                                         pipeline_->LoadPages([&] { RequestReads(statement, portal.GetParameters()); });
-    }
-    PlanLease lease = preparer_.LeasePlan(statement);
+    });
+    const StatementClass statement_class = statement.plan->statement_class;
     // The portal may release the lease before the tag is formatted.
     const Plan& plan = *statement.plan;
-    context_.parameters = portal.GetParameters();
-    Outcome outcome = lease->Execute();
-    foreign_keys_.FinishStatement();
     if (outcome.rows != nullptr) {
       portal.SetRows(std::move(lease), std::move(outcome.rows));
       return SendRows(portal, plan, row_limit);
@@ -446,7 +442,7 @@ class SqlSession final : public Session {
   RetainedMemory retained_memory_;
   UnnamedStatementMemory unnamed_statement_memory_;
   StatementTrimmer trimmer_;
-  TransactionBlock block_{context_, portals_, retained_memory_};
+  TransactionBlock block_{context_, portals_, cursors_, retained_memory_};
   StatementMap named_statements_;
   CursorSet cursors_{retained_memory_};
   const SessionState state_{*this,

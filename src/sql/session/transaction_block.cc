@@ -4,6 +4,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "sql/privileges/authorizer.h"
+#include "sql/statements/cursors.h"
 
 namespace hexad::sql {
 namespace {
@@ -51,6 +52,7 @@ void TransactionBlock::BeginEngineStatement(StatementClass statement_class, std:
                 is_locking_read ? "SELECT FOR UPDATE" : tag.substr(0, tag.find(" 0")));
   }
   if (!has_engine_transaction_) BeginEngineTransaction();
+  are_modes_fixed_ = true;
   // Before the statement waits for a lock or observes an undurable commit, either of which would delay the error.
   if (statement_class != StatementClass::kRead) context_.transaction.CheckWriteAvailability();
   context_.transaction.BeginStatement(context_.isolation, context_.deadline, lock_timeout);
@@ -66,6 +68,7 @@ void TransactionBlock::BeginEngineTransaction() {
 }
 
 void TransactionBlock::RestartImplicit(bool should_commit) {
+  portals_.CloseStarted();
   EndEngineTransaction(should_commit, /*is_chained=*/false);
   StartTransaction();
   BeginEngineTransaction();
@@ -77,7 +80,7 @@ void TransactionBlock::EndTransaction(bool should_commit, bool is_chained) {
 }
 
 void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained) {
-  if (should_commit && context_.foreign_keys.HasDeferredChecks()) [[unlikely]] {
+  if (should_commit && context_.foreign_keys.HasPendingChanges()) [[unlikely]] {
     absl::Cleanup roll_back = [this] { EndEngineTransaction(/*should_commit=*/false, /*is_chained=*/false); };
     context_.deadline = kNoDeadline;
     context_.foreign_keys.RunDeferredChecks();
@@ -88,8 +91,9 @@ void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained)
   context_.catalog.OnTransactionEnd();
   EraseSavepoints(savepoints_.begin());
   state_ = State::kIdle;
+  are_modes_fixed_ = false;
   if (std::exchange(has_engine_transaction_, false)) {
-    absl::Cleanup discard_settings = [this] { context_.settings.EndTransaction(/*is_committed=*/false); };
+    absl::Cleanup discard_state = [this] { EndSessionState(/*is_committed=*/false); };
     Lsn commit_lsn;
     const absl::Cleanup publish_changes = [&] { context_.catalog.PublishChanges(commit_lsn); };
     if (should_commit) {
@@ -99,13 +103,18 @@ void TransactionBlock::EndEngineTransaction(bool should_commit, bool is_chained)
     } else {
       context_.transaction.Rollback();
     }
-    std::move(discard_settings).Cancel();
+    std::move(discard_state).Cancel();
   }
-  context_.settings.EndTransaction(should_commit);
+  EndSessionState(should_commit);
   if (!is_chained) return;
   StartTransaction();
   context_.settings.GetTransactionModes() = modes;
   state_ = State::kInBlock;
+}
+
+void TransactionBlock::EndSessionState(bool is_committed) {
+  context_.settings.EndTransaction(is_committed);
+  cursors_.EndTransaction(is_committed);
 }
 
 void TransactionBlock::CommitImplicit() {
@@ -204,6 +213,7 @@ void TransactionBlock::EraseSavepoints(std::vector<Savepoint>::iterator first) {
 
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
   if (savepoint.engine_savepoint) context_.transaction.RollbackToSavepoint(*savepoint.engine_savepoint);
+  cursors_.CloseHeldSince(savepoint.portal_mark);
   context_.catalog.OnSavepointRollback();
   context_.foreign_keys.RestoreState(savepoint.foreign_keys);
   context_.settings.RestoreState(savepoint.settings);
@@ -222,11 +232,11 @@ std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::FindSavepoi
 
 void TransactionBlock::SetIsolation(engine::Isolation isolation) {
   TransactionModes& modes = context_.settings.GetTransactionModes();
-  if (isolation != modes.isolation && (has_engine_transaction_ || !savepoints_.empty())) {
+  if (isolation != modes.isolation && (are_modes_fixed_ || !savepoints_.empty())) {
     throw Error(sql_state::kActiveSqlTransaction,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
   }
-  modes.isolation = isolation;
+  modes.isolation = context_.isolation = isolation;
 }
 
 void TransactionBlock::SetReadOnly(bool is_read_only) {
@@ -236,7 +246,7 @@ void TransactionBlock::SetReadOnly(bool is_read_only) {
       context_.authorizer.Refuse(fmt::format(R"(user "{}" is read-only)", context_.session_options.user));
     }
     RejectFeatureIf(context_.settings.IsWritingForbidden(), "transaction mode READ WRITE on a replica");
-    if (has_engine_transaction_ || !savepoints_.empty()) {
+    if (are_modes_fixed_ || !savepoints_.empty()) {
       throw Error(sql_state::kActiveSqlTransaction,
                   "transaction read-write mode must be set before any query or savepoint");
     }

@@ -10,11 +10,13 @@
 
 namespace hexad::sql {
 
+struct CursorSet;
+
 // Its session's fiber owns it.
 class TransactionBlock {
  public:
-  TransactionBlock(ExecutionContext& context, PortalSet& portals, RetainedMemory& memory)
-      : context_(context), portals_(portals), memory_share_(memory) {}
+  TransactionBlock(ExecutionContext& context, PortalSet& portals, CursorSet& cursors, RetainedMemory& memory)
+      : context_(context), portals_(portals), cursors_(cursors), memory_share_(memory) {}
 
   [[nodiscard]] TransactionStatus GetStatus() const;
   [[nodiscard]] bool HasEngineTransaction() const { return has_engine_transaction_; }
@@ -35,7 +37,8 @@ class TransactionBlock {
   // Only begins the engine's transaction, if there is none yet.
   void BeginEngineTransaction();
 
-  // For a statement that consists of several transactions, outside a block. Its portal stays open.
+  // For a statement that consists of several transactions, outside a block. Only bound portals, such as its own, stay
+  // open.
   void RestartImplicit(bool should_commit);
   void CommitImplicit();
   void AbortStatement();
@@ -81,6 +84,8 @@ class TransactionBlock {
   void EndTransaction(bool should_commit, bool is_chained);
   // For both, the portals that are newer than the restored state have been closed or have failed.
   void EndEngineTransaction(bool should_commit, bool is_chained);
+  // Keeps or discards the transaction's settings and cursors WITH HOLD.
+  void EndSessionState(bool is_committed);
   void RestoreSavepoint(const Savepoint& savepoint);
   void EraseSavepoints(std::vector<Savepoint>::iterator first);
   std::vector<Savepoint>::iterator FindSavepoint(std::string_view command, std::string_view name);
@@ -88,9 +93,12 @@ class TransactionBlock {
 
   ExecutionContext& context_;
   PortalSet& portals_;
+  CursorSet& cursors_;
   State state_ = State::kIdle;
   // The engine's transaction begins with the first statement that needs it.
   bool has_engine_transaction_ = false;
+  // A statement has used the transaction's modes. LOCK TABLE and SET CONSTRAINTS do not.
+  bool are_modes_fixed_ = false;
   bool is_in_implicit_block_ = false;
   bool has_executed_statement_ = false;
   std::vector<Savepoint> savepoints_;

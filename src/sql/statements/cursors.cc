@@ -54,6 +54,8 @@ void DeclareCursor(const SessionState& session, std::shared_ptr<const ParsedStat
     cursor.portal.reset();
     cursor.memory_share = std::make_unique<RetainedMemory::Share>(session.cursors.memory);
     cursor.memory_share->SetBytes(cursor.held_rows->GetBufferBytes());
+    cursor.portal_mark = session.portals.CreateMark();
+    if (!session.cursors.first_uncommitted_mark) session.cursors.first_uncommitted_mark = cursor.portal_mark;
   }
   cursors.emplace(name, std::move(cursor));
 }
@@ -147,6 +149,12 @@ class ExecutePlan final : public Plan {
 Cursor* CursorSet::FindCursor(std::string_view name) {
   const auto entry = cursors.find(name);
   return entry == cursors.end() || !entry->second.IsOpen() ? nullptr : &entry->second;
+}
+
+void CursorSet::CloseHeldSince(uint64_t portal_mark) {
+  if (!first_uncommitted_mark) return;
+  const uint64_t first_mark = std::max(portal_mark, *first_uncommitted_mark);
+  std::erase_if(cursors, [first_mark](const auto& entry) { return entry.second.portal_mark >= first_mark; });
 }
 
 std::unique_ptr<Plan> PlanDeclareCursor(const SessionState& session, Binder& binder,

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "sql/statements/planner.h"
@@ -19,15 +20,25 @@ struct Cursor {
   std::unique_ptr<Portal> portal;
   std::unique_ptr<RowBuffer> held_rows;
   std::unique_ptr<RetainedMemory::Share> memory_share;
+  // WITH HOLD, a mark of PortalSet from its declaration.
+  uint64_t portal_mark = 0;
 };
 
 // It may still have cursors that the end of their transaction has closed.
 struct CursorSet {
   // Returns null unless the cursor is open.
   Cursor* FindCursor(std::string_view name);
+  // Closes the cursors WITH HOLD that the open transaction has declared since `portal_mark`.
+  void CloseHeldSince(uint64_t portal_mark);
+  void EndTransaction(bool is_committed) {
+    if (!is_committed) CloseHeldSince(0);
+    first_uncommitted_mark.reset();
+  }
 
   RetainedMemory& memory;
   std::map<std::string, Cursor, std::less<>> cursors;
+  // Of the open transaction's first cursor WITH HOLD.
+  std::optional<uint64_t> first_uncommitted_mark;
 };
 
 // `binder` infers the parameter types of the cursor's query.

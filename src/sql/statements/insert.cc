@@ -163,10 +163,6 @@ class InsertPlan final : public WritePlan {
 
   void WriteRows() override {
     ExecutionContext& context = GetContext();
-    std::optional<KeySet> written_keys;
-    if (updates_on_conflict_ && (values_.row_count > 1 || values_.source != nullptr))
-      written_keys.emplace(context, "ON CONFLICT DO UPDATE");
-
     auto value = values_.values.begin();
     size_t loaded_row_count = 0;
     InsertSource* const source = values_.source.get();
@@ -184,12 +180,11 @@ class InsertPlan final : public WritePlan {
       if (arbiters_.empty()) writer_.InsertRow(new_row_);
       if (arbiters_.empty() || InsertUnlessConflicting()) {
         OnRowWritten(new_row_);
-      } else if (written_keys && written_keys->HasKey(existing_key_)) {
+      } else if (updates_on_conflict_ && context.transaction.HasHiddenWrite(table->primary_key.tree, existing_key_)) {
         throw Error(sql_state::kCardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
-      } else if (!updates_on_conflict_ || !UpdateExistingRow()) {
-        continue;
+      } else if (updates_on_conflict_) {
+        UpdateExistingRow();
       }
-      if (written_keys) written_keys->AddKey(writer_.GetLastKey());
     }
   }
 
@@ -256,12 +251,11 @@ class InsertPlan final : public WritePlan {
     return is_present;
   }
 
-  bool UpdateExistingRow() {
+  void UpdateExistingRow() {
     codec_.DecodeRow(existing_key_, existing_value_, existing_and_new_row_);
-    if (!IsSatisfied(update_condition_, existing_and_new_row_, GetContext())) return false;
+    if (!IsSatisfied(update_condition_, existing_and_new_row_, GetContext())) return;
     writer_.UpdateRow(existing_key_, existing_and_new_row_);
     OnRowWritten(existing_and_new_row_);
-    return true;
   }
 
   ValuesList values_;

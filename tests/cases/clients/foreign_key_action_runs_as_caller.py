@@ -4,7 +4,6 @@
 A restricted user with REFERENCES thereby resets a sequence on which it has no privilege. PostgreSQL runs the action as
 the referencing table's owner. The control deletes an account that has no referencing row.
 """
-# xfail: known issue
 import time
 
 from cases.clients import harness

@@ -3,7 +3,6 @@
 
 Usage: one_key_write_changes_reinserted_row.py BINARY [control]. The control also names a second, absent key.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, encode_query, run_case, wait_until_blocked
 from cases.support.script import check_setup
 

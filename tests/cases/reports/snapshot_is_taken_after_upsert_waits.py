@@ -4,7 +4,6 @@
 Usage: snapshot_is_taken_after_upsert_waits.py BINARY [control]. In the control, the inserted value has a subquery,
 which takes the snapshot before the wait.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, encode_query, run_case, wait_until_blocked
 from cases.support.script import check_setup
 

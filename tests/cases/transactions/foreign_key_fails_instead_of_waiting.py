@@ -3,7 +3,6 @@
 
 Usage: foreign_key_fails_instead_of_waiting.py BINARY [control]. The control commits the child's change first.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, encode_query, run_case, wait_until_blocked
 
 CHILD_CHANGES = {"NO ACTION": "DELETE FROM entries", "CASCADE": "UPDATE entries SET id = 2"}

@@ -3,7 +3,6 @@
 
 Usage: writing_cte_portal_skips_foreign_keys.py BINARY [control]. The control sends both messages in one write.
 """
-# xfail: known issue
 import time
 
 from cases.sql.harness import SYNC, Fault, encode_bind, encode_execute, encode_parse, run_case

@@ -3,7 +3,6 @@
 
 Usage: writing_cte_portal_uses_stale_table.py BINARY [control]. The control creates the index before the Bind.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, run_case
 
 CREATE_INDEX = "CREATE UNIQUE INDEX ON payments (reference)"
