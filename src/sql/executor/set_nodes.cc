@@ -247,7 +247,9 @@ struct CteScanNode : Node {
         version_slot(version_slot) {}
 
   SlotSet PrepareSelf(Program& program) override {
-    if (!is_self_reference && program.ctes[cte].root->has_side_effects) ++program.side_effect_count;
+    // The root is null in a subquery of a CTE that nothing reads.
+    const Node* const root = program.ctes[cte].root.get();
+    if (!is_self_reference && root != nullptr && root->has_side_effects) ++program.side_effect_count;
     return SlotSet(std::vector{version_slot});
   }
   [[nodiscard]] std::string Describe() const override {
