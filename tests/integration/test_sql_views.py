@@ -107,6 +107,22 @@ def test_unsupported_use_is_refused(clients, ledger, statement):
     assert clients[0].execute_query(statement).sql_state == "0A000"
 
 
+@pytest.mark.parametrize("literal", ["2024-01-01", "2024-01-01 00:30", "2024-01-01 00:30+05", "2024-07-01 23:59:59.5"])
+def test_literal_with_several_types_keeps_its_values_in_other_time_zones(clients, literal):
+    pair = ClientPair(*clients)
+    pair.compare_responses(Statement(
+        "SET TimeZone = 'Europe/Berlin'; CREATE TABLE moments (day date, local_time timestamp, instant timestamptz);"
+        f"INSERT INTO moments VALUES ('{literal}', '{literal}', '{literal}')"))
+    assert pair.compare_responses(Statement(
+        f"CREATE VIEW matches AS SELECT '{literal}' BETWEEN day AND instant AS a, '{literal}' BETWEEN instant AND "
+        f"local_time AS b, '{literal}' IN (day, instant + interval '1 day') AS c FROM moments")).sql_state is None
+    for zone in ("Europe/Berlin", "America/New_York", "Asia/Tokyo"):
+        pair.compare_responses(Statement(f"SET TimeZone = '{zone}'"))
+        (definition,), = clients[0].execute_checked("SELECT pg_get_viewdef('matches')")
+        for query in ("SELECT * FROM matches", definition):
+            assert pair.compare_responses(Statement(query)).rows == [("t", "t", "t")]
+
+
 def test_prepared_statement_follows_replacements(ledger):
     query = Statement("SELECT * FROM credits")
     for change in ("CREATE OR REPLACE VIEW credits AS SELECT * FROM entries WHERE amount < 0",
