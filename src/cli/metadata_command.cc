@@ -46,6 +46,32 @@ void StartLocalProcesses(const ClusterDirectory& cluster, const ProcessList& los
   if (std::ranges::count(local_cluster.ListRunningProcesses(), ProcessKind::kStorage, &ProcessConfig::kind) == 0) {
     local_cluster.StartProcesses(list_processes(ProcessKind::kStorage));
   }
+  local_cluster.StartProcesses(list_processes(ProcessKind::kController));
+}
+
+// As ResolveDiskTargets, and also the controllers that `targets` name, directly or by their site.
+ProcessList ResolveLostProcesses(const ClusterConfig& config, std::vector<std::string> targets) {
+  ProcessList controllers;
+  for (const ProcessConfig* controller : config.ListProcesses(ProcessKind::kController)) {
+    if (std::erase(targets, controller->name) > 0 || std::ranges::count(targets, "site-" + controller->site) > 0) {
+      controllers.push_back(controller);
+    }
+  }
+  ProcessList processes = ResolveDiskTargets(config, targets);
+  processes.insert(processes.end(), controllers.begin(), controllers.end());
+  return processes;
+}
+
+std::vector<pb::NodeRecord> DescribeProcesses(const ProcessList& processes) {
+  std::vector<pb::NodeRecord> records;
+  for (const ProcessConfig* process : processes) {
+    pb::NodeRecord& record = records.emplace_back();
+    record.set_name(process->name);
+    record.set_site(process->site);
+    record.set_address(process->GetAddress());
+    record.set_is_log_node(process->storage.is_log_node);
+  }
+  return records;
 }
 
 // Why the members do not found a new etcd. Empty if they may.
@@ -95,20 +121,15 @@ metadata::RebuildPlan RunRebuild(Environment& environment, ClusterClient& client
   metadata::RebuildOptions options{.wait_timeout = timeout,
                                    .report_progress = std::bind_front(&ProgressReporter::Report, &progress)};
   for (const ProcessConfig* process : lost_processes) options.lost_nodes.insert(process->name);
-  for (const ProcessConfig* process : client.GetConfig().ListProcesses(ProcessKind::kStorage)) {
-    pb::NodeRecord& node = options.nodes.emplace_back();
-    node.set_name(process->name);
-    node.set_site(process->site);
-    node.set_address(process->GetAddress());
-    node.set_is_log_node(process->storage.is_log_node);
-  }
+  options.nodes = DescribeProcesses(client.GetConfig().ListProcesses(ProcessKind::kStorage));
+  options.controllers = DescribeProcesses(client.GetConfig().ListProcesses(ProcessKind::kController));
   absl::StatusOr<metadata::RebuildPlan> plan = metadata::RebuildMetadata(environment, client.GetEtcd(), options);
   if (plan.ok()) return *std::move(plan);
   const std::string_view message = GetMessage(plan.status());
   if (absl::IsAlreadyExists(plan.status())) {
     throw CommandError("etcd has a volume, so nothing was changed. A rebuild needs an etcd that has lost its data");
   }
-  if (message.starts_with(metadata::kAwaitedNodesMessage)) {
+  if (message.starts_with(metadata::kAwaitedNodesMessage) || message.starts_with(metadata::kAwaitedControllersMessage)) {
     throw CommandError("{}. Start them or, if their disks are lost, name them or their site with --declare-lost",
                        message);
   }
@@ -144,7 +165,7 @@ bool WaitForWriter(ClusterClient& client, uint32_t min_epoch, Duration timeout) 
 
 void RebuildMetadata(const ClusterDirectory& cluster, const RebuildArguments& arguments) {
   const Duration timeout = std::chrono::seconds(arguments.timeout_seconds);
-  const ProcessList lost_processes = ResolveDiskTargets(cluster.GetConfig(), arguments.lost_targets);
+  const ProcessList lost_processes = ResolveLostProcesses(cluster.GetConfig(), arguments.lost_targets);
   if (cluster.GetConfig().is_local) StartLocalProcesses(cluster, lost_processes);
   RunClientAction(cluster, [&](const ClusterDirectory&, ClusterClient& client) {
     WaitForEtcd(client.GetEnvironment().GetNetwork(), client.GetConfig(), timeout);
@@ -167,7 +188,7 @@ void AddMetadataCommand(CLI::App& app) {
       [arguments](const ClusterDirectory& cluster) { RebuildMetadata(cluster, *arguments); });
   command
       .add_option("--declare-lost", arguments->lost_targets,
-                  "Storage nodes, or a site as site-NAME, that will not return with their disks")
+                  "Storage nodes, controllers, or a site as site-NAME, that will not return with their disks")
       ->type_name("TARGET");
   command
       .add_option("--timeout", arguments->timeout_seconds,

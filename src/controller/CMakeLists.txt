@@ -25,5 +25,6 @@ hexad_add_library(controller
     server_monitor.cc
     status_page.cc
     volume_planner.cc
+    witness_service.cc
   PROTOS controller.proto
   LIBRARIES hexad_metadata)

@@ -8,6 +8,7 @@
 #include "controller/pause_detector.h"
 #include "controller/reconciler.h"
 #include "controller/status_page.h"
+#include "controller/witness_service.h"
 #include "rpc/rpc_server.h"
 #include "runtime/fiber.h"
 
@@ -82,6 +83,7 @@ class Controller::Components {
           reply.set_copy_id(copy_id);
           return absl::OkStatus();
         });
+    witness_service_.AddHandlers(rpc_server_);
     if (!options_.http_address.empty()) {
       HEXAD_RETURN_IF_ERROR(StartStatusPage(environment_.GetNetwork(), options_.http_address, options_.http_password,
                                             std::bind_front(&Components::GetStatus, this)));
@@ -116,6 +118,7 @@ class Controller::Components {
   ServerMonitor server_monitor_;
   Reconciler reconciler_;
   PauseDetector pause_detector_{options_.server_poll_period};
+  WitnessService witness_service_{environment_, options_.name};
   RpcServer rpc_server_;
   std::function<void(pb::ClusterStatus&)> status_extension_;
   std::mutex peers_mutex_;

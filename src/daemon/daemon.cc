@@ -42,7 +42,7 @@ constexpr Duration kMirrorPeriod = 1s;
 class Daemon {
  public:
   Daemon(const ProcessDirectory& directory, const ClusterConfig& config, const ProcessConfig& process)
-      : process_(process), environment_(CreateEnvironment(directory, config, process)) {
+      : process_(process), environment_(CreateEnvironment(directory, process)) {
     // A proxy has no access to etcd. The servers tell it the revocations.
     if (process.kind == ProcessKind::kProxy) return;
     environment_.RunFiber([&] {
@@ -91,12 +91,11 @@ class Daemon {
   }
 
  private:
-  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory, const ClusterConfig& config,
+  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory,
                                               const ProcessConfig& process) {
     SystemOptions options = process.system;
-    // For the archiver's spool.
-    if (process.kind == ProcessKind::kController && config.backup)
-      options.data_directory = directory.GetDataDirectory(process);
+    // For the witness record and the archiver's spool.
+    if (process.kind == ProcessKind::kController) options.data_directory = directory.GetDataDirectory(process);
     if (process.kind == ProcessKind::kStorage) {
       options.data_directory = directory.GetDataDirectory(process);
       options.boot_directory = directory.CreateBootDirectory().value_or("");
@@ -237,6 +236,10 @@ std::vector<std::string> ListServerAddresses(const ClusterConfig& config) {
   options.volume.is_preferred_writer =
       daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kServer).front()->name == process.name;
   options.frontend.server_addresses = ListServerAddresses(daemon.GetClient().GetConfig());
+  options.volume.server_addresses = options.frontend.server_addresses;
+  for (const ProcessConfig* controller : daemon.GetClient().GetConfig().ListProcesses(ProcessKind::kController)) {
+    options.volume.controllers.push_back({controller->site, controller->GetAddress()});
+  }
   const size_t loop_count =
       options.frontend.session_thread_count + options.volume.network_thread_count + options.volume.read_thread_count;
   options.frontend.client_descriptor_count =

@@ -10,6 +10,7 @@ hexad_add_library(metadata
     node_records.cc
     run_records.cc
     revocations.cc
+    state_file.cc
     user_records.cc
     volume_reader.cc
   PROTOS rebuild.proto records.proto

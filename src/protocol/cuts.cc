@@ -1,6 +1,7 @@
 #include "protocol/cuts.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "protocol/record_count.h"
 #include "runtime/check.h"
@@ -61,6 +62,32 @@ void PruneCuts(size_t kept_count, pb::VolumeEpoch& volume_epoch) {
 bool CanEnterEpoch(Epoch current, const pb::VolumeEpoch& next) {
   // A node in epoch 0 has never held a record.
   return current == 0 || current >= next.pruned_epoch();
+}
+
+bool HaveSameCuts(const pb::VolumeEpoch& left, const pb::VolumeEpoch& right) {
+  const auto is_shared = [&](const pb::Cut& cut) {
+    return cut.opened_epoch() > std::max(left.pruned_epoch(), right.pruned_epoch()) &&
+           cut.opened_epoch() <= std::min(left.epoch(), right.epoch());
+  };
+  const auto list_shared_cuts = [&](const pb::VolumeEpoch& volume_epoch) {
+    std::vector<std::pair<uint32_t, uint64_t>> cuts;
+    for (const pb::Cut& cut : volume_epoch.cuts()) {
+      if (is_shared(cut)) cuts.emplace_back(cut.opened_epoch(), cut.last_lsn());
+    }
+    return cuts;
+  };
+  return list_shared_cuts(left) == list_shared_cuts(right);
+}
+
+bool HasLastCutOf(const pb::VolumeEpoch& volume_epoch, const pb::VolumeEpoch& other) {
+  if (other.cuts().empty()) return false;
+  const pb::Cut& last_cut = *other.cuts().rbegin();
+  const auto cut = std::ranges::find(volume_epoch.cuts(), last_cut.opened_epoch(), &pb::Cut::opened_epoch);
+  return cut != volume_epoch.cuts().end() && cut->SerializeAsString() == last_cut.SerializeAsString();
+}
+
+bool IsVoidWithoutConsent(const pb::VolumeEpoch& volume_epoch, Lsn commit_lsn) {
+  return volume_epoch.data_loss_epoch() <= commit_lsn.GetEpoch() && IsVoid(volume_epoch, commit_lsn);
 }
 
 pb::VolumeEpoch MergeCuts(const pb::VolumeEpoch& current, const pb::VolumeEpoch& next) {

@@ -29,6 +29,16 @@ void PruneCuts(size_t kept_count, pb::VolumeEpoch& volume_epoch);
 // False if `next` omits a cut that a node in epoch `current` has not applied, and that may void a record on it.
 bool CanEnterEpoch(Epoch current, const pb::VolumeEpoch& next);
 
+// Compares the cuts of the epochs that both have reached and neither has pruned.
+bool HaveSameCuts(const pb::VolumeEpoch& left, const pb::VolumeEpoch& right);
+
+// True if the last cut of `other` is one of the cuts of `volume_epoch`.
+bool HasLastCutOf(const pb::VolumeEpoch& volume_epoch, const pb::VolumeEpoch& other);
+
+// True if a cut has discarded the commit at `commit_lsn`, and no operator has accepted a loss since. That takes faults
+// beyond the fault model.
+bool IsVoidWithoutConsent(const pb::VolumeEpoch& volume_epoch, Lsn commit_lsn);
+
 // Returns `next`, with the cuts that it omits and `current` has. A node keeps them for the void chunks in its WAL.
 pb::VolumeEpoch MergeCuts(const pb::VolumeEpoch& current, const pb::VolumeEpoch& next);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/history.h"
+#include "protocol/cuts.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
 
@@ -15,22 +16,6 @@ absl::Status RefuseEtcd(std::string_view evidence) {
                    "etcd has lost committed writes, as after a restore from a backup: {}. Start the etcd members on "
                    "their current directories",
                    evidence);
-}
-
-// Compares the cuts of the epochs that both have reached and neither has pruned.
-bool HaveSameCuts(const pb::VolumeEpoch& left, const pb::VolumeEpoch& right) {
-  const auto is_shared = [&](const pb::Cut& cut) {
-    return cut.opened_epoch() > std::max(left.pruned_epoch(), right.pruned_epoch()) &&
-           cut.opened_epoch() <= std::min(left.epoch(), right.epoch());
-  };
-  const auto list_shared_cuts = [&](const pb::VolumeEpoch& volume_epoch) {
-    std::vector<std::pair<uint32_t, uint64_t>> cuts;
-    for (const pb::Cut& cut : volume_epoch.cuts()) {
-      if (is_shared(cut)) cuts.emplace_back(cut.opened_epoch(), cut.last_lsn());
-    }
-    return cuts;
-  };
-  return list_shared_cuts(left) == list_shared_cuts(right);
 }
 
 }  // namespace

@@ -29,6 +29,16 @@ absl::Status MakeRefusal(fmt::format_string<Arguments...> format, Arguments&&...
   return MakeError(absl::StatusCode::kFailedPrecondition, format, std::forward<Arguments>(arguments)...);
 }
 
+// Entering the epoch of `view` would discard what may be the only copy of acknowledged commits.
+absl::Status CheckCommitsAreKept(Lsn durable_lsn, const metadata::NodeView& view) {
+  if (!view.volume || !IsVoidWithoutConsent(view.volume->volume_epoch(), durable_lsn)) return absl::OkStatus();
+  RecordProbe("storage.lost_commits_found");
+  return MakeRefusal(
+      "acknowledged commits have been lost: this disk records commits up to LSN {}, but the volume was opened at LSN "
+      "{} without it, as after a restore of other disks. Keep a copy of the data directory, and empty it",
+      durable_lsn, ClampToCuts(view.volume->volume_epoch(), durable_lsn));
+}
+
 // One start of a node. Every check that could refuse an intact directory precedes the registration.
 class Startup {
  public:
@@ -208,6 +218,7 @@ class Startup {
     const pb::VolumeEpoch& volume_epoch = store->GetEpochs().GetVolumeEpoch();
     HEXAD_RETURN_IF_ERROR(CheckEtcd(store->GetManifests().GetManifest(), volume_epoch, view));
     HEXAD_RETURN_IF_ERROR(CheckCopiesAreKnown(*store, view));
+    HEXAD_RETURN_IF_ERROR(CheckCommitsAreKept(store->GetEpochs().GetDurableLsn(), view));
     HEXAD_RETURN_IF_ERROR(status);
     if (view.volume && !CanEnterEpoch(volume_epoch.epoch(), view.volume->volume_epoch())) {
       RecordProbe("storage.behind_pruned_cuts");

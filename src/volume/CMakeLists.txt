@@ -23,6 +23,7 @@ hexad_add_library(volume
     failover/site_silence.cc
     failover/tail_analysis.cc
     failover/tail_replication.cc
+    failover/witnesses.cc
     failover/writer_exit.cc
     failover/writer_term.cc
     reader/batch_reader.cc

@@ -305,6 +305,11 @@ class ClusterVolume final : public Volume {
           if (peer_service_ != nullptr) peer_service_->FillStatus(status);
           return absl::OkStatus();
         });
+    rpc_server_.HandleCalls<pb::WitnessRequest, pb::WitnessRecord>(
+        [this](const pb::WitnessRequest&, pb::WitnessRecord& record) {
+          record = CreateWitnessRecord(state_);
+          return absl::OkStatus();
+        });
     rpc_server_.HandleCancellableCalls<pb::VerifyRequest, pb::VerifyReply>(
         [this](const pb::VerifyRequest& request, pb::VerifyReply& reply, const std::atomic<bool>& is_disconnected) {
           return FindTerm() == nullptr ? MakeNotWriterError() : FindTerm()->Verify(request, reply, is_disconnected);

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/page.h"
 #include "rpc/relay_format.h"
@@ -25,6 +26,13 @@ struct VolumeOptions {
   std::string listen_address;
   // Exactly one server has this set: it becomes the first writer of a new volume, and goes first after a cold start.
   bool is_preferred_writer = false;
+  // The cluster's controllers, and the `peer_address` of its servers, which are witnesses (docs/protocol.md#witnesses).
+  struct Controller {
+    std::string site;
+    std::string address;
+  };
+  std::vector<Controller> controllers;
+  std::vector<std::string> server_addresses;
 
   // The first writer records this in the volume, permanently. A server with another name exits before it claims the
   // volume or follows its writer.

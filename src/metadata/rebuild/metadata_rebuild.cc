@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "metadata/rebuild/rebuild_writer.h"
+#include "protocol/site_votes.h"
 #include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
 
@@ -20,6 +21,9 @@ class MetadataRebuild {
       : environment_(environment), options_(options), writer_(store, options.request_timeout) {
     for (const pb::NodeRecord& node : options.nodes) {
       clients_.emplace_back(environment.GetNetwork(), *EventLoop::GetCurrent(), node.address());
+    }
+    for (const pb::NodeRecord& controller : options.controllers) {
+      controller_clients_.emplace_back(environment.GetNetwork(), *EventLoop::GetCurrent(), controller.address());
     }
   }
 
@@ -55,14 +59,19 @@ class MetadataRebuild {
     }
   }
 
-  // Returns the names of the nodes that are still awaited.
-  std::vector<std::string> FetchReports(const pb::DiskReportRequest& request, DiskReports& reports) {
-    RunConcurrently(clients_.size(), kMaxConcurrentRequestCount, [&](size_t index) {
-      const std::string& name = options_.nodes[index].name();
+  void FetchReports(std::span<const pb::NodeRecord> processes, std::deque<RpcClient>& clients,
+                    const pb::DiskReportRequest& request, DiskReports& reports) const {
+    RunConcurrently(clients.size(), kMaxConcurrentRequestCount, [&](size_t index) {
+      const std::string& name = processes[index].name();
       if (reports.contains(name)) return;
-      auto report = clients_[index].Call<pb::DiskReport>(request, GetTime() + options_.request_timeout);
+      auto report = clients[index].Call<pb::DiskReport>(request, GetTime() + options_.request_timeout);
       if (report.ok() && report->node() == name) reports[name] = *std::move(report);
     });
+  }
+
+  // Returns the names of the nodes that are still awaited.
+  std::vector<std::string> FetchNodeReports(const pb::DiskReportRequest& request, DiskReports& reports) {
+    FetchReports(options_.nodes, clients_, request, reports);
     std::vector<std::string> awaited_names;
     for (const pb::NodeRecord& node : options_.nodes) {
       if (reports.contains(node.name())) {
@@ -74,19 +83,51 @@ class MetadataRebuild {
     return awaited_names;
   }
 
+  // Returns the names of the controllers that are still awaited. A writer has saved its cut on four disks, of which at
+  // least three are nodes' (volume/failover/witnesses.h). So none is awaited unless all of those may be missing.
+  std::vector<std::string> FetchControllerReports(const DiskReports& node_reports, DiskReports& reports) {
+    SiteVotes missing_votes;
+    for (const pb::NodeRecord& node : options_.nodes) {
+      if (HasLostDisk(node_reports, node.name())) missing_votes.AddDisk(node.site());
+    }
+    const bool may_lack_cut = missing_votes.GetVoteCount() >= kMaxFaultCount;
+    FetchReports(options_.controllers, controller_clients_, pb::DiskReportRequest(), reports);
+    std::vector<std::string> awaited_names;
+    for (const pb::NodeRecord& controller : options_.controllers) {
+      if (reports.contains(controller.name())) continue;
+      SiteVotes votes = missing_votes;
+      votes.AddDisk(controller.site());
+      if (may_lack_cut && votes.GetVoteCount() > missing_votes.GetVoteCount() &&
+          !options_.lost_nodes.contains(controller.name())) {
+        awaited_names.push_back(controller.name());
+      }
+    }
+    return awaited_names;
+  }
+
+  absl::Status WaitForReports(std::string_view message, absl::FunctionRef<std::vector<std::string>()> fetch_reports) {
+    for (const TimePoint deadline = GetTime() + options_.wait_timeout;; Sleep(kRetryDelay)) {
+      const std::vector<std::string> awaited_names = fetch_reports();
+      if (awaited_names.empty()) return absl::OkStatus();
+      const std::string problem = fmt::format("{}: {}", message, fmt::join(awaited_names, ", "));
+      if (GetTime() >= deadline) return absl::UnavailableError(problem);
+      options_.report_progress(problem);
+    }
+  }
+
   // Any node may hold the only evidence that the others' memberships are outdated, so none may be skipped.
   absl::StatusOr<RebuildPlan> SurveyNodes(Generation fence_generation) {
     pb::DiskReportRequest request;
     request.set_fence_generation(fence_generation);
     DiskReports reports;
-    for (const TimePoint deadline = GetTime() + options_.wait_timeout;; Sleep(kRetryDelay)) {
-      const std::vector<std::string> awaited_names = FetchReports(request, reports);
-      if (awaited_names.empty()) break;
-      const std::string problem = fmt::format("{}: {}", kAwaitedNodesMessage, fmt::join(awaited_names, ", "));
-      if (GetTime() >= deadline) return absl::UnavailableError(problem);
-      options_.report_progress(problem);
-    }
-    return PlanRebuild(options_.nodes, reports, [this] { return environment_.DrawRandom() | 1; });
+    HEXAD_RETURN_IF_ERROR(WaitForReports(kAwaitedNodesMessage, [&] { return FetchNodeReports(request, reports); }));
+    const auto draw_random = [this] { return environment_.DrawRandom() | 1; };
+    // A refusal that no controller can lift is reported first.
+    HEXAD_RETURN_IF_ERROR(PlanRebuild(options_.nodes, reports, draw_random).status());
+    DiskReports controller_reports;
+    HEXAD_RETURN_IF_ERROR(
+        WaitForReports(kAwaitedControllersMessage, [&] { return FetchControllerReports(reports, controller_reports); }));
+    return PlanRebuild(options_.nodes, reports, draw_random, controller_reports);
   }
 
   Environment& environment_;
@@ -94,6 +135,7 @@ class MetadataRebuild {
   RebuildWriter writer_;
   // One for each of `options_.nodes`.
   std::deque<RpcClient> clients_;
+  std::deque<RpcClient> controller_clients_;
   // A running node restarts for its fence, and is awaited meanwhile even if it is in `lost_nodes`.
   std::set<std::string> answering_nodes_;
 };

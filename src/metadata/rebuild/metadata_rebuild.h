@@ -12,11 +12,15 @@
 namespace hexad::metadata {
 
 inline constexpr std::string_view kAwaitedNodesMessage = "these storage nodes do not answer";
+inline constexpr std::string_view kAwaitedControllersMessage =
+    "these controllers do not answer, and may have the only record of the last failover";
 
 struct RebuildOptions {
   // The name, site, address and role of every storage node of the cluster.
   std::vector<pb::NodeRecord> nodes;
-  // Those whose disks an operator has given up. One that answers is used anyway.
+  // The name, site and address of every controller.
+  std::vector<pb::NodeRecord> controllers;
+  // The nodes and controllers whose disks an operator has given up. One that answers is used anyway.
   std::set<std::string> lost_nodes;
   // How long it waits for the other nodes, both before and after their fence, and for etcd.
   Duration wait_timeout = 30s;
@@ -29,6 +33,7 @@ struct RebuildOptions {
 // suffice. It may be repeated after any failure or interruption. Suspends. The errors are:
 //   AlreadyExists       etcd has a volume
 //   Unavailable         with kAwaitedNodesMessage: a node does not answer, and is not in `lost_nodes`
+//                       with kAwaitedControllersMessage: likewise a controller, after the loss of three nodes
 //   FailedPrecondition  as for PlanRebuild
 absl::StatusOr<RebuildPlan> RebuildMetadata(Environment& environment, KeyValueStore& store,
                                             const RebuildOptions& options);

@@ -6,9 +6,11 @@
 #include <set>
 
 #include "metadata/cluster_store.h"
+#include "protocol/cuts.h"
 #include "protocol/log_segment.h"
 #include "protocol/lsn.h"
 #include "protocol/quorum.h"
+#include "protocol/site_votes.h"
 #include "runtime/check.h"
 #include "runtime/probe.h"
 
@@ -23,8 +25,8 @@ absl::Status MakeRefusal(fmt::format_string<Arguments...> format, Arguments&&...
 class RebuildPlanner {
  public:
   RebuildPlanner(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
-                 absl::FunctionRef<uint64_t()> draw_random)
-      : reports_(reports), draw_random_(draw_random), plan_{.nodes = std::move(nodes)} {}
+                 absl::FunctionRef<uint64_t()> draw_random, const DiskReports& controller_reports)
+      : reports_(reports), controller_reports_(controller_reports), draw_random_(draw_random), plan_{.nodes = std::move(nodes)} {}
 
   absl::StatusOr<RebuildPlan> Run() {
     HEXAD_RETURN_IF_ERROR(PlanVolume());
@@ -57,6 +59,14 @@ class RebuildPlanner {
     if (plan_.volume.volume_id() == 0) {
       return MakeRefusal(
           "no node that answers has stored the volume record, which release 0.2.1 and older ones do not");
+    }
+    for (const auto& [name, report] : controller_reports_) {
+      // A controller's disk may be of another history, if the rest of the cluster has been restored from snapshots.
+      if (report.volume_id() == plan_.volume.volume_id() && report.volume_epoch().epoch() > volume_epoch.epoch() &&
+          HaveSameCuts(report.volume_epoch(), volume_epoch)) {
+        RecordProbe("rebuild.cut_from_controller");
+        volume_epoch = report.volume_epoch();
+      }
     }
     *plan_.volume.mutable_volume_epoch() = volume_epoch;
     const uint32_t epoch = volume_epoch.epoch() + kRebuildEpochMargin;
@@ -166,14 +176,13 @@ class RebuildPlanner {
   // The nodes whose own disks have not answered, if they could hold a write quorum. Otherwise empty.
   [[nodiscard]] std::set<std::string> FindLostWriteQuorum() const {
     std::set<std::string> names;
-    std::map<std::string, int> site_counts;
-    int vote_count = 0;
+    SiteVotes votes;
     for (const pb::NodeRecord& node : plan_.nodes) {
-      if (node.is_log_node() || (!node.is_declared_lost() && reports_.at(node.name()).volume_id() != 0)) continue;
+      if (node.is_log_node() || !HasLostDisk(reports_, node.name())) continue;
       names.insert(node.name());
-      if (++site_counts[node.site()] <= kMaxVotesPerSite) ++vote_count;
+      votes.AddDisk(node.site());
     }
-    return vote_count >= kWriteQuorumSize ? names : std::set<std::string>();
+    return votes.IsWriteQuorum() ? names : std::set<std::string>();
   }
 
   [[nodiscard]] uint32_t CountSegments() const {
@@ -213,7 +222,7 @@ class RebuildPlanner {
   [[nodiscard]] absl::Status MakeUnknownSegmentError(const std::string& description) const {
     std::vector<std::string> names;
     for (const pb::NodeRecord& node : plan_.nodes) {
-      if (node.is_declared_lost() || reports_.at(node.name()).volume_id() == 0) names.push_back(node.name());
+      if (HasLostDisk(reports_, node.name())) names.push_back(node.name());
     }
     return MakeRefusal("no node that answers has a copy of {}. Start these nodes on their own disks: {}", description,
                        fmt::join(names, ", "));
@@ -230,6 +239,7 @@ class RebuildPlanner {
   }
 
   const DiskReports& reports_;
+  const DiskReports& controller_reports_;
   absl::FunctionRef<uint64_t()> draw_random_;
   RebuildPlan plan_;
   // The newest of each segment.
@@ -244,8 +254,13 @@ class RebuildPlanner {
 }  // namespace
 
 absl::StatusOr<RebuildPlan> PlanRebuild(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
-                                        absl::FunctionRef<uint64_t()> draw_random) {
-  return RebuildPlanner(std::move(nodes), reports, draw_random).Run();
+                                        absl::FunctionRef<uint64_t()> draw_random, const DiskReports& controller_reports) {
+  return RebuildPlanner(std::move(nodes), reports, draw_random, controller_reports).Run();
+}
+
+bool HasLostDisk(const DiskReports& reports, const std::string& name) {
+  const auto report = reports.find(name);
+  return report == reports.end() || !report->second.damage().empty() || report->second.volume_id() == 0;
 }
 
 }  // namespace hexad::metadata

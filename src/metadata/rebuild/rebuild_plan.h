@@ -29,7 +29,12 @@ struct RebuildPlan {
 
 // `nodes` has the name, site, address and role of every storage node of the cluster. Each one without a report counts
 // as lost. FailedPrecondition, which names the nodes that are needed, if the reports may lack an acknowledged commit.
+// `controller_reports` may add cuts that only lost nodes had.
 absl::StatusOr<RebuildPlan> PlanRebuild(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
-                                        absl::FunctionRef<uint64_t()> draw_random);
+                                        absl::FunctionRef<uint64_t()> draw_random,
+                                        const DiskReports& controller_reports = {});
+
+// True if the node `name` has not reported an intact disk of a volume.
+bool HasLostDisk(const DiskReports& reports, const std::string& name);
 
 }  // namespace hexad::metadata

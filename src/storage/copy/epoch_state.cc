@@ -62,6 +62,11 @@ void EpochState::EnterEpoch(const pb::VolumeEpoch& volume_epoch) {
         fmt::format("the node is in epoch {}, and the cuts up to epoch {} have been pruned", GetEpoch(),
                     volume_epoch.pruned_epoch()));
   }
+  if (IsVoidWithoutConsent(volume_epoch, durable_lsn_)) {
+    // The next start refuses the directory, and reports the loss.
+    copies_.GetEnvironment().RestartProcess(
+        fmt::format("epoch {} lacks acknowledged commits up to LSN {}", volume_epoch.epoch(), durable_lsn_));
+  }
   ApplyEpoch(MergeCuts(volume_epoch_, volume_epoch));
   LogReadPoints();
   wal_.Append(WalEntryType::kVolumeEpoch, volume_epoch_.SerializeAsString());

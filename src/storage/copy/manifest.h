@@ -25,8 +25,4 @@ absl::Status RaiseFormatVersion(Disk& disk);
 // Suspends until the new manifest is durable.
 absl::Status WriteManifest(Disk& disk, const pb::Manifest& manifest);
 
-// As ReadManifest and WriteManifest, for another file of the same layout.
-absl::Status ReadStateFile(Disk& disk, std::string_view name, google::protobuf::MessageLite& message);
-absl::Status WriteStateFile(Disk& disk, std::string_view name, const google::protobuf::MessageLite& message);
-
 }  // namespace hexad::storage

@@ -57,6 +57,9 @@ AppendReceiver::AppendReceiver(CopyStore& store, const StorageOptions& options, 
 absl::Status AppendReceiver::Serve(const pb::OpenAppendStream& request) {
   epoch_ = request.volume_epoch().epoch();
   store_.GetEpochs().EnterEpoch(request.volume_epoch());
+  pb::VolumeRecord volume = store_.GetManifests().GetManifest().stored_metadata().volume();
+  volume.set_engine_name(request.engine_name());
+  if (volume.volume_id() != 0) store_.StoreVolumeRecord(volume);
   gossip_.ResetIdleTime();
   // The first reply makes the node reachable (I12), which it must not become while its disk is stalled.
   Wal& wal = store_.GetWal();

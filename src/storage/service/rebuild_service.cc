@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/state_file.h"
 #include "protocol/chunk.h"
 #include "protocol/log_segment.h"
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/copy/manifest.h"
+#include "storage/disk_io.h"
 
 namespace hexad::storage {
 namespace {
@@ -18,7 +20,11 @@ constexpr int kRebuildPollsPerPeriod = 10;
 // Other nodes have the same records, so a file that cannot be read counts as absent.
 pb::MirroredRecords ReadMirroredRecords(Disk& disk) {
   pb::MirroredRecords records;
-  return ReadStateFile(disk, kRecordsFileName, records).ok() ? records : pb::MirroredRecords();
+  uint32_t format_version = 0;
+  const absl::StatusOr<std::string> contents = metadata::ReadWholeFile(disk, kRecordsFileName, ReadWithRetries);
+  const bool is_valid =
+      contents.ok() && metadata::ParseStateFile(kRecordsFileName, *contents, records, format_version).ok();
+  return is_valid ? records : pb::MirroredRecords();
 }
 
 pb::DiskReport DescribeDisk(CopyStore& store) {
@@ -109,7 +115,7 @@ absl::Status RebuildService::SaveRecords(const pb::MirroredRecords& records) {
     records_revision_ = stored.volume_id() == records.volume_id() ? stored.revision() : 0;
   }
   if (records.revision() <= *records_revision_) return absl::OkStatus();
-  HEXAD_RETURN_IF_ERROR(WriteStateFile(disk, kRecordsFileName, records));
+  HEXAD_RETURN_IF_ERROR(metadata::WriteStateFile(disk, kRecordsFileName, records));
   records_revision_ = records.revision();
   return absl::OkStatus();
 }

@@ -103,7 +103,9 @@ bool LocalCluster::IsEmptyCluster() const {
   return std::ranges::all_of(cluster_.GetConfig().processes, [this](const ProcessConfig& process) {
     const ProcessDirectory directory = cluster_.GetProcessDirectory(process);
     const Path data_directory = directory.GetDataDirectory(process);
-    return !GetProcess(process).IsRunning() && (!fs::exists(data_directory) || fs::is_empty(data_directory));
+    // A controller's files hold no part of a volume.
+    return !GetProcess(process).IsRunning() &&
+           (process.kind == ProcessKind::kController || !fs::exists(data_directory) || fs::is_empty(data_directory));
   });
 }
 

@@ -29,8 +29,7 @@ FencedCopies::FencedCopies(VolumeState& state, const pb::VolumeEpoch& volume_epo
       fences_(GetTime() + state.options.silence_timeout) {}
 
 absl::Status FencedCopies::FenceReadQuorums(uint64_t fence_number, std::optional<Lsn> storage_limit) {
-  HEXAD_ASSIGN_OR_RETURN(const std::vector<RoutePointer> routes,
-                         ListRecoveryRoutes(routes_, log_route_, volume_epoch_));
+  HEXAD_ASSIGN_OR_RETURN(recovery_routes_, ListRecoveryRoutes(routes_, log_route_, volume_epoch_));
   pb::FenceRequest request;
   *request.mutable_volume_epoch() = volume_epoch_;
   request.set_fence_number(fence_number);
@@ -39,17 +38,31 @@ absl::Status FencedCopies::FenceReadQuorums(uint64_t fence_number, std::optional
   for (const Node* node : state_.topology.ListNodes()) {
     if (node->site != skipped_site) fences_.StartCall(*node, request);
   }
-  return fences_.CollectReadQuorums(IsBugInjected("log_without_read_quorum") ? routes_ : routes,
+  return fences_.CollectReadQuorums(IsBugInjected("log_without_read_quorum") ? routes_ : recovery_routes_,
                                     [this](const pb::FenceReply& reply) {
                                       observe_reply_(reply);
                                       return true;
                                     });
 }
 
-bool FencedCopies::CollectFences() {
-  return fences_.CollectReplies([this](const pb::FenceReply& reply) {
+bool FencedCopies::CollectFences(TimePoint deadline) {
+  const auto accept_reply = [this](const pb::FenceReply& reply) {
     observe_reply_(reply);
     return true;
+  };
+  return fences_.CollectReplies(accept_reply, deadline);
+}
+
+bool FencedCopies::HasVerifiedReadQuorums() const {
+  return std::ranges::all_of(recovery_routes_, [this](const RoutePointer& route) {
+    return route->rule.IsReadQuorum(fences_.GetReadReplies(*route).verified);
+  });
+}
+
+bool FencedCopies::HasReplyOfEveryVoter() const {
+  return std::ranges::all_of(recovery_routes_, [this](const RoutePointer& route) {
+    const ReadReplies replies = fences_.GetReadReplies(*route);
+    return (route->rule.GetVoters() & ~(replies.verified | replies.unverified)) == 0;
   });
 }
 

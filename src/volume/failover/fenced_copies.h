@@ -51,8 +51,11 @@ class FencedCopies {
 
   // Includes the log segment if the last opened epoch uses it. FenceRequest describes the parameters.
   absl::Status FenceReadQuorums(uint64_t fence_number, std::optional<Lsn> storage_limit = std::nullopt);
-  // Suspends until more fence replies have arrived. Returns false if none is pending.
-  bool CollectFences();
+  // Suspends until more fence replies have arrived. Returns false if none is pending, and at `deadline`.
+  bool CollectFences(TimePoint deadline = kNoDeadline);
+  // These two concern the segments of FenceReadQuorums, after it has succeeded, and do not wait.
+  [[nodiscard]] bool HasVerifiedReadQuorums() const;
+  [[nodiscard]] bool HasReplyOfEveryVoter() const;
   // A fenced copy has durably applied every earlier cut. Waits briefly for the replies beyond the read quorums, which
   // the observer does not see.
   bool HasFencedEveryCopy();
@@ -84,6 +87,8 @@ class FencedCopies {
   const ReplyObserver observe_reply_;
   const std::vector<RoutePointer> routes_;
   const RoutePointer log_route_;
+  // Those of which FenceReadQuorums needs a read quorum.
+  std::vector<RoutePointer> recovery_routes_;
   NodeSurvey<pb::FenceReply> fences_;
 };
 

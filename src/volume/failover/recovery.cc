@@ -16,6 +16,7 @@
 #include "volume/failover/missed_redo.h"
 #include "volume/failover/site_silence.h"
 #include "volume/failover/tail_analysis.h"
+#include "volume/failover/witnesses.h"
 #include "volume/replica/redo_backlog.h"
 
 namespace hexad::volume {
@@ -23,6 +24,8 @@ namespace {
 
 constexpr BackoffPolicy kRetryPolicy{.initial_delay = 50ms, .max_delay = 400ms};
 constexpr size_t kBytesPerYield = size_t{1} << 20;
+// How many lease waits the controllers have to start after a power loss, while a voter is missing.
+constexpr int kControllerWaitCount = 5;
 
 // What all attempts of a recovery share.
 struct RecoveryContext {
@@ -31,6 +34,7 @@ struct RecoveryContext {
   const RedoBacklog& backlog;
   MissedRedo& missed_redo;
   RecoveryMonitor& monitor;
+  Witnesses& witnesses;
   // From the highest VDL. The last opened epoch's commit path determines which of the two is used.
   TailAnalysis tail;
   LogTail log_tail;
@@ -42,6 +46,10 @@ struct RecoveryContext {
   TailAnalysis prefix{Lsn()};
   TailReadPolicy read_policy;
   uint64_t fence_count = 0;
+  // The highest commit LSN that a witness has reported.
+  Lsn witnessed_lsn;
+  bool has_consulted_witnesses = false;
+  TimePoint start_time = GetTime();
 };
 
 // A prefix of the log that an attempt could open.
@@ -71,6 +79,7 @@ class RecoveryAttempt {
   absl::StatusOr<RecoveredLog> Run() {
     const TimePoint start_time = GetTime();
     HEXAD_RETURN_IF_ERROR(copies_.FenceReadQuorums(++context_.fence_count));
+    HEXAD_RETURN_IF_ERROR(ConsultWitnesses());
     const TimePoint fence_time = GetTime();
     // Beyond the fault model, the missing records may be on a copy outside the first read quorum.
     absl::StatusOr<KeptLog> kept;
@@ -106,9 +115,30 @@ class RecoveryAttempt {
     }
   }
 
+  // Beyond the fault model, all unverified copies may be old, and etcd may have been down during their last commits.
+  absl::Status ConsultWitnesses() {
+    if (context_.has_consulted_witnesses || volume_epoch_.cuts().empty() || copies_.HasVerifiedReadQuorums()) {
+      return absl::OkStatus();
+    }
+    const TimePoint deadline = GetTime() + state_.options.silence_timeout / 2;
+    const Witnesses::CommitReport report = context_.witnesses.FetchCommitLsn(volume_epoch_, deadline);
+    context_.witnessed_lsn = std::max(context_.witnessed_lsn, report.commit_lsn);
+    while (copies_.CollectFences(deadline)) {
+    }
+    context_.monitor.RecordProgress();
+    if (!report.has_controller_majority && !copies_.HasVerifiedReadQuorums() && !copies_.HasReplyOfEveryVoter() &&
+        GetTime() < context_.start_time + kControllerWaitCount * state_.options.lease_wait) {
+      RecordProbe("recovery.awaiting_controllers");
+      return absl::UnavailableError("a majority of the controllers do not answer, and may know of later commits");
+    }
+    context_.has_consulted_witnesses = true;
+    return absl::OkStatus();
+  }
+
   // Every transaction up to here is known to have been committed.
   [[nodiscard]] Lsn GetKnownCommitLsn() const {
-    return std::max(Lsn::FromValue(context_.claim.commit_lsn()), context_.tail.GetDurableLsn());
+    return std::max(
+        {Lsn::FromValue(context_.claim.commit_lsn()), context_.tail.GetDurableLsn(), context_.witnessed_lsn});
   }
 
   // DataLoss if the copies that have answered lack a commit that is known.
@@ -377,10 +407,23 @@ void PublishCut(VolumeState& state, pb::VolumeRecord record, const pb::VolumeEpo
   }
 }
 
+// A read shows which commits the cut has discarded, so none may precede this. A rebuild of etcd that lacked the cut
+// would keep them.
+void SaveCutOnWitnesses(RecoveryContext& context, const pb::VolumeEpoch& opened_epoch,
+                        const std::atomic<bool>& is_deposed) {
+  context.monitor.RecordProgress();
+  Backoff backoff(context.state.environment, kRetryPolicy);
+  for (absl::Status status; !(status = context.witnesses.SaveCut(opened_epoch)).ok(); backoff.SleepBeforeRetry()) {
+    if (is_deposed) SleepUntil(kNoDeadline);
+    RecordProbe("recovery.awaiting_cut_witnesses");
+    context.monitor.RecordFailure(status);
+  }
+}
+
 }  // namespace
 
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const RedoBacklog& backlog,
-                        MissedRedo& missed_redo, RecoveryMonitor& monitor, const std::atomic<bool>& is_deposed) {
+                        MissedRedo& missed_redo, RecoveryMonitor& monitor, Witnesses& witnesses, const std::atomic<bool>& is_deposed) {
   // Without the log segment, the position that this server reached as a replica is a VDL too.
   const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.commit_lsn.GetLsn());
   RecoveryContext context{
@@ -389,6 +432,7 @@ RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const
       .backlog = backlog,
       .missed_redo = missed_redo,
       .monitor = monitor,
+      .witnesses = witnesses,
       .tail = TailAnalysis(durable_lsn),
       .log_tail = LogTail(UsesLogSegment(claim.volume_epoch()) ? GetLogStartLsn(claim.volume_epoch()) : Lsn()),
       .read_policy = {.timeout = state.options.silence_timeout}};
@@ -400,6 +444,7 @@ RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const
     absl::StatusOr<RecoveredLog> log = attempt.Run();
     if (log.ok()) {
       PublishCut(state, claim, log->volume_epoch);
+      SaveCutOnWitnesses(context, log->volume_epoch, is_deposed);
       // Only now, because the recovery has waited for no more than a read quorum of them.
       if (UsesLogSegment(log->volume_epoch)) log->fenced_nodes = attempt.ListFencedNodes();
       monitor.Stop();

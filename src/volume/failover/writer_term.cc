@@ -39,7 +39,7 @@ void WriterTerm::Run(RedoFollower& follower) {
   const TimePoint start_time = GetTime();
   spdlog::info("recovering the volume in epoch {}", claim_.volume_epoch().epoch());
   auto missed_redo = std::make_unique<MissedRedo>(state_.commit_lsn.GetLsn());
-  RecoveredLog log = RecoverLog(state_, claim_, backlog_, *missed_redo, recovery_monitor_, is_deposed_);
+  RecoveredLog log = RecoverLog(state_, claim_, backlog_, *missed_redo, recovery_monitor_, witnesses_, is_deposed_);
   spdlog::info("opened epoch {} at the cut {} after {} ms", log.volume_epoch.epoch(),
                Lsn::FromValue(log.volume_epoch.cuts().rbegin()->last_lsn()), (GetTime() - start_time) / 1ms);
   RestartIfPositionIsVoid(state_, log.volume_epoch);
@@ -143,6 +143,8 @@ void WriterTerm::SuperviseWrites(bool is_contiguous, bool is_empty) {
     lease_.SetWriteBlocked(availability.ShouldYield());
     lease_.SetSiteSilence(availability.site_silence);
     lease_.SetLikelySuccessor(publisher_->SelectLikelySuccessor());
+    // The commit LSN in etcd is at least two renewals old.
+    if (!lease_.IsValid(options.lease_duration - 2 * options.lease_renewal_period)) witnesses_.StartSavingCommitLsn();
     // Tells the replicas that this writer is alive, although its lease is not being renewed.
     if (!lease_.IsValid(options.lease_duration / 2) && is_promoted_ &&
         log_writer_->GetLastLsn() == state_.commit_lsn.GetLsn()) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "volume/failover/lease_keeper.h"
+#include "volume/failover/witnesses.h"
 #include "volume/reader/verification_service.h"
 #include "volume/replica/redo_follower.h"
 #include "volume/replica/redo_publisher.h"
@@ -75,6 +76,7 @@ class WriterTerm {
   const std::function<void()> handle_switchover_;
   LeaseKeeper lease_;
   RecoveryMonitor recovery_monitor_;
+  Witnesses witnesses_{state_, claim_.volume_id()};
   std::unique_ptr<RedoPublisher> publisher_;
   std::unique_ptr<LeadershipRounds> rounds_;
   std::unique_ptr<LogWriter> log_writer_;

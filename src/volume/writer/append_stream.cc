@@ -51,6 +51,7 @@ AppendStream::AppendStream(Network& network, EventLoop& loop, const Node& node, 
       max_unanswered_frame_count_(node.IsLogNode() ? kMaxUnansweredLogFrameCount : kMaxUnansweredFrameCount),
       silent_since_(silent_since) {
   *request_.mutable_volume_epoch() = volume_epoch;
+  request_.set_engine_name(options.engine_name);
   Spawn(loop, [this] { Run(); });
   Spawn(loop, [this] { ReplaceDirectConnections(); });
 }

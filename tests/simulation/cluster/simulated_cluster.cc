@@ -41,11 +41,13 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterConfiguration& co
       node.Start([this, &node](Environment& environment) { RunNode(environment, node); });
     }
     Machine& controller = AddMachine("controller-" + site, site_index, controllers_);
+    configuration_.volume.controllers.push_back({site, GetAddress(controller)});
     controller.Start([this, &controller](Environment& environment) { RunController(environment, controller); });
   }
   for (size_t index = 0; index < configuration.server_count; ++index) {
     Machine& server = AddMachine(fmt::format("server-{}", index), index % kSiteCount, servers_);
     configuration_.controller.servers.push_back({server.name, server.site, GetAddress(server)});
+    configuration_.volume.server_addresses.push_back(GetAddress(server));
     server.Start([this, &server, index](Environment& environment) { RunServer(environment, server, index); });
   }
 }
