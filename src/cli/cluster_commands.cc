@@ -351,6 +351,7 @@ void RevokeCertificate(const ClusterDirectory& cluster, ClusterClient& client, c
   if (name != kOperatorName && (process == nullptr || process->kind == ProcessKind::kEtcd)) {
     RemoveRevokedVoter(cluster, client, name);
   }
+  SaveRevocationOnNodes(client, name);
 }
 
 void AddCertificateCommands(CLI::App& app) {

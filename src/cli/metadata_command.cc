@@ -26,16 +26,18 @@ struct RebuildArguments {
   int timeout_seconds = 30;
 };
 
+ProcessList ListRemainingProcesses(const ClusterDirectory& cluster, ProcessKind kind,
+                                   const ProcessList& lost_processes) {
+  ProcessList processes = cluster.GetConfig().ListProcesses(kind);
+  std::erase_if(processes,
+                [&](const ProcessConfig* process) { return std::ranges::count(lost_processes, process) > 0; });
+  return processes;
+}
+
 // `hexad local start` would wait for members that have no etcd to rejoin, and for nodes that wait for etcd.
 void StartLocalProcesses(const ClusterDirectory& cluster, const ProcessList& lost_processes) {
   const LocalCluster local_cluster(cluster);
-  const auto list_processes = [&](ProcessKind kind) {
-    ProcessList processes = cluster.GetConfig().ListProcesses(kind);
-    std::erase_if(processes,
-                  [&](const ProcessConfig* process) { return std::ranges::count(lost_processes, process) > 0; });
-    return processes;
-  };
-  const ProcessList members = list_processes(ProcessKind::kEtcd);
+  const ProcessList members = ListRemainingProcesses(cluster, ProcessKind::kEtcd, lost_processes);
   const auto has_data = [&](const ProcessConfig* member) {
     return HasEtcdData(cluster.GetProcessDirectory(*member), *member);
   };
@@ -44,9 +46,8 @@ void StartLocalProcesses(const ClusterDirectory& cluster, const ProcessList& los
   cluster.PermitEtcdBootstrap();
   local_cluster.StartProcesses(members);
   if (std::ranges::count(local_cluster.ListRunningProcesses(), ProcessKind::kStorage, &ProcessConfig::kind) == 0) {
-    local_cluster.StartProcesses(list_processes(ProcessKind::kStorage));
+    local_cluster.StartProcesses(ListRemainingProcesses(cluster, ProcessKind::kStorage, lost_processes));
   }
-  local_cluster.StartProcesses(list_processes(ProcessKind::kController));
 }
 
 // As ResolveDiskTargets, and also the controllers that `targets` name, directly or by their site.
@@ -115,21 +116,28 @@ void WaitForEtcd(Network& network, const ClusterConfig& config, Duration timeout
   }
 }
 
-metadata::RebuildPlan RunRebuild(Environment& environment, ClusterClient& client, const ProcessList& lost_processes,
-                                 Duration timeout) {
+metadata::RebuildPlan RunRebuild(const ClusterDirectory& cluster, ClusterClient& client,
+                                 const ProcessList& lost_processes, Duration timeout) {
   ProgressReporter progress;
-  metadata::RebuildOptions options{.wait_timeout = timeout,
-                                   .report_progress = std::bind_front(&ProgressReporter::Report, &progress)};
+  const auto report_progress = [&](const std::string& problem) {
+    if (!cluster.GetConfig().is_local || !problem.starts_with(metadata::kAwaitedControllersMessage)) {
+      return progress.Report(problem);
+    }
+    LocalCluster(cluster).StartProcesses(ListRemainingProcesses(cluster, ProcessKind::kController, lost_processes));
+  };
+  metadata::RebuildOptions options{.wait_timeout = timeout, .report_progress = report_progress};
   for (const ProcessConfig* process : lost_processes) options.lost_nodes.insert(process->name);
   options.nodes = DescribeProcesses(client.GetConfig().ListProcesses(ProcessKind::kStorage));
   options.controllers = DescribeProcesses(client.GetConfig().ListProcesses(ProcessKind::kController));
-  absl::StatusOr<metadata::RebuildPlan> plan = metadata::RebuildMetadata(environment, client.GetEtcd(), options);
+  absl::StatusOr<metadata::RebuildPlan> plan =
+      metadata::RebuildMetadata(client.GetEnvironment(), client.GetEtcd(), options);
   if (plan.ok()) return *std::move(plan);
   const std::string_view message = GetMessage(plan.status());
   if (absl::IsAlreadyExists(plan.status())) {
     throw CommandError("etcd has a volume, so nothing was changed. A rebuild needs an etcd that has lost its data");
   }
-  if (message.starts_with(metadata::kAwaitedNodesMessage) || message.starts_with(metadata::kAwaitedControllersMessage)) {
+  if (message.starts_with(metadata::kAwaitedNodesMessage) ||
+      message.starts_with(metadata::kAwaitedControllersMessage)) {
     throw CommandError("{}. Start them or, if their disks are lost, name them or their site with --declare-lost",
                        message);
   }
@@ -169,7 +177,7 @@ void RebuildMetadata(const ClusterDirectory& cluster, const RebuildArguments& ar
   if (cluster.GetConfig().is_local) StartLocalProcesses(cluster, lost_processes);
   RunClientAction(cluster, [&](const ClusterDirectory&, ClusterClient& client) {
     WaitForEtcd(client.GetEnvironment().GetNetwork(), client.GetConfig(), timeout);
-    const metadata::RebuildPlan plan = RunRebuild(client.GetEnvironment(), client, lost_processes, timeout);
+    const metadata::RebuildPlan plan = RunRebuild(cluster, client, lost_processes, timeout);
     PrintPlan(plan);
     fmt::print("{}\n",
                WaitForWriter(client, plan.volume.volume_epoch().epoch(), timeout)

@@ -187,6 +187,7 @@ void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const Pr
     WaitForNodeExit(client, node);
   }
   RevokeCertificates(cluster, client, node.name);
+  SaveRevocationOnNodes(client, node.name);
   cluster.EditAndInitialize([&node](const ClusterDirectory& current) {
     const ProcessConfig* listed_node = current.GetConfig().FindProcess(node.name);
     return listed_node == nullptr ? current : current.RemoveProcess(*listed_node);

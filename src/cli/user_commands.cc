@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "daemon/access_control.h"
 #include "metadata/utf8.h"
 #include "runtime/connect_error.h"
 #include "runtime/fiber.h"
@@ -78,6 +79,9 @@ void CreateUser(const ClusterDirectory& cluster, ClusterClient& client, const Us
     throw CommandError("{}", problem);
   });
   ReportPassword(cluster, options, password);
+  if (const absl::Status status = SaveUsersOnNodes(client); !status.ok()) {
+    fmt::print(stderr, "warning: a rebuild of etcd could lose the user {}: {}\n", options.name, GetMessage(status));
+  }
 }
 
 void ChangePassword(const ClusterDirectory& cluster, ClusterClient& client, const UserOptions& options) {
@@ -88,6 +92,10 @@ void ChangePassword(const ClusterDirectory& cluster, ClusterClient& client, cons
   user->set_scram_verifier(server::CreateScramVerifier(password));
   ThrowIfError(client.GetStore().SaveUser(*user, GetTime() + kRequestTimeout), "save the password in etcd");
   ReportPassword(cluster, options, password);
+  if (const absl::Status status = SaveUsersOnNodes(client); !status.ok()) {
+    throw CommandError("the password of {} is changed, but a rebuild of etcd could undo that: {}", options.name,
+                       GetMessage(status));
+  }
 }
 
 // Servers read the users from etcd by themselves, but only after this command's end, and not while they are cut off.
@@ -117,8 +125,12 @@ void RemoveUser(ClusterClient& client, const std::string& name) {
     may_have_removed |= absl::IsUnknown(status);
     return problem;
   });
-  // Also if etcd has no such user: an earlier command may not have reached every server.
+  // Also if etcd has no such user: an earlier command may not have reached every server, or enough nodes.
   EvictUser(client, name);
+  if (const absl::Status save_status = SaveUsersOnNodes(client); !save_status.ok()) {
+    throw CommandError("etcd has no user {:?} now, but a rebuild of etcd could bring one back: {}", name,
+                       GetMessage(save_status));
+  }
   if (!status.ok() && !may_have_removed) throw CommandError("{}", GetMessage(status));
 }
 

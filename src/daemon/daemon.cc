@@ -35,7 +35,7 @@ namespace {
 constexpr Duration kShutdownTimeout = 10s;
 // A revocation must also reach the proxies, through a server, within 5 s.
 constexpr Duration kRevocationPeriod = 4s;
-// A rebuild of etcd may lack the changes of users in the last such period.
+// The commands send their own changes. This covers new nodes, new segments and interrupted commands.
 constexpr Duration kMirrorPeriod = 1s;
 
 // What every kind of Hexad process has.
@@ -50,12 +50,12 @@ class Daemon {
       if (process.kind == ProcessKind::kStorage) {
         // The node's start looks for a member, and listens only after several more requests. With three searches each,
         // hundreds of nodes keep the members too busy with handshakes to reach each other.
-        Spawn([this] {
+        Spawn([this, directory] {
           client_->GetEtcd().WaitForFirstReply(kNoDeadline);
-          StartAccessControl(environment_, client_->GetConfig(), client_->GetEtcd(), kRevocationPeriod);
+          StartAccessControl(environment_, directory, client_->GetConfig(), client_->GetEtcd(), kRevocationPeriod);
         });
       } else {
-        StartAccessControl(environment_, config, client_->GetEtcd(), kRevocationPeriod);
+        StartAccessControl(environment_, directory, config, client_->GetEtcd(), kRevocationPeriod);
       }
       Spawn([this, file = directory.GetConfigFile()] {
         FollowMemberRecords(client_->GetEtcd(), client_->GetConfig(), file);
@@ -91,8 +91,7 @@ class Daemon {
   }
 
  private:
-  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory,
-                                              const ProcessConfig& process) {
+  static SystemEnvironment& CreateEnvironment(const ProcessDirectory& directory, const ProcessConfig& process) {
     SystemOptions options = process.system;
     // For the witness record and the archiver's spool.
     if (process.kind == ProcessKind::kController) options.data_directory = directory.GetDataDirectory(process);

@@ -184,7 +184,8 @@ class ClusterStore {
   // Returns the controller record's new revision.
   absl::StatusOr<Revision> ApplyControllerUpdate(const ControllerUpdate& update, TimePoint deadline);
 
-  // Includes a tombstone, so the result is empty only in a new cluster.
+  // Includes a tombstone, so the result is empty only in a new cluster. Unavailable while etcd has no volume: it may
+  // then have lost the users and their tombstones.
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
   // For controllers, which may not read users. Does nothing if kInitialUserName exists or has been removed.
   absl::Status CreateInitialUser(const std::string& scram_verifier, TimePoint deadline);

@@ -11,22 +11,20 @@ absl::Status SaveRevocation(KeyValueStore& store, const std::string& holder_name
       .status();
 }
 
+int64_t ParseRevocationTime(const std::string& text) {
+  int64_t unix_seconds = 0;
+  return absl::SimpleAtoi(text, &unix_seconds) ? unix_seconds : INT64_MAX;
+}
+
 KeyValueTransaction CreateRevocationRead() { return {.reads = {{kRevocationPrefix, true}}}; }
 
 absl::StatusOr<Revocations> ReadRevocations(KeyValueStore& store, TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, store.Execute(CreateRevocationRead(), deadline));
   Revocations revocations;
   for (const KeyValue& entry : result.reads[0]) {
-    int64_t& unix_seconds = revocations[entry.key.substr(std::string_view(kRevocationPrefix).size())];
-    if (!absl::SimpleAtoi(entry.value, &unix_seconds)) unix_seconds = INT64_MAX;
+    revocations[entry.key.substr(std::string_view(kRevocationPrefix).size())] = ParseRevocationTime(entry.value);
   }
   return revocations;
-}
-
-absl::Status LoadRevocations(KeyValueStore& store, Authenticator& authenticator, TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(Revocations revocations, ReadRevocations(store, deadline));
-  authenticator.SetRevocations(std::move(revocations));
-  return absl::OkStatus();
 }
 
 }  // namespace hexad::metadata

@@ -16,8 +16,8 @@ absl::Status SaveRevocation(KeyValueStore& store, const std::string& holder_name
 
 absl::StatusOr<Revocations> ReadRevocations(KeyValueStore& store, TimePoint deadline);
 
-// Reads all revocations into `authenticator`.
-absl::Status LoadRevocations(KeyValueStore& store, Authenticator& authenticator, TimePoint deadline);
+// Malformed text revokes every certificate. Does not suspend.
+int64_t ParseRevocationTime(const std::string& text);
 
 // The transaction of ReadRevocations.
 KeyValueTransaction CreateRevocationRead();

@@ -14,7 +14,11 @@ absl::Status MakeNoUserError(const std::string& name) {
 }  // namespace
 
 absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{kUserPrefix, true}}}, deadline));
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                         Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}}}, deadline));
+  if (result.reads[1].empty()) {
+    return absl::UnavailableError("etcd has no volume: the cluster is new, or awaits `hexad metadata rebuild`");
+  }
   std::vector<pb::User> users;
   for (const KeyValue& entry : result.reads[0]) {
     // Release 0.2.0 stored such a user, who has never been able to log in.

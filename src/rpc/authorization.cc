@@ -49,7 +49,7 @@ constexpr std::array kPermissions = {
     Permission{"hexad.pb.ServerRoleRequest", kProxy},
     Permission{"hexad.pb.CancelStatementRequest", kProxy},
     Permission{"hexad.pb.OpenProxyLink", kProxy},
-    Permission{"hexad.pb.MirroredRecords", kServer},
+    Permission{"hexad.pb.MirroredRecords", kServer | kOperator},
     Permission{"hexad.pb.DiskReportRequest", kOperator},
     Permission{"hexad.pb.VerifyRequest", kOperator},
     Permission{"hexad.pb.EvictUserRequest", kOperator},

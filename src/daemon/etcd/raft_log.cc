@@ -226,6 +226,7 @@ bool RaftLog::ApplyRecord(std::string_view frame) {
     if (!metadata.ParseFromString(record.data()) || (member_id_ != 0 && metadata.member_id() != member_id_))
       return false;
     member_id_ = metadata.member_id();
+    cluster_id_ = metadata.cluster_id();
   } else if (record.type() == Record::ENTRY) {
     pb::etcd::Entry entry;
     if (!entry.ParseFromString(record.data())) return false;

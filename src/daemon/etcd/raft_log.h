@@ -43,6 +43,7 @@ class RaftLog {
   // False if the member has never stored an entry or a vote.
   [[nodiscard]] bool HasState() const { return term_ > 0; }
   [[nodiscard]] uint64_t GetMemberId() const { return member_id_; }
+  [[nodiscard]] uint64_t GetClusterId() const { return cluster_id_; }
   [[nodiscard]] uint64_t GetTerm() const { return term_; }
   // The term and the index of the last entry, which may be in a snapshot.
   [[nodiscard]] std::pair<uint64_t, uint64_t> GetLastEntry() const { return std::max(last_entry_, last_snapshot_); }
@@ -70,6 +71,7 @@ class RaftLog {
   bool verifies_file_chain_ = false;
 
   uint64_t member_id_ = 0;
+  uint64_t cluster_id_ = 0;
   uint64_t term_ = 0;
   uint64_t commit_index_ = 0;
   std::pair<uint64_t, uint64_t> last_entry_;

@@ -35,7 +35,39 @@ StartDecision DecideWithLeader(MemberStates states, const State& own) {
   return decision;
 }
 
+// A member may have stopped before it read its cluster's generation.
+uint32_t GetClusterGeneration(MemberStates states, const State& member) {
+  uint32_t generation = member.generation();
+  for (const State& other : states) {
+    if (other.cluster_id() == member.cluster_id()) generation = std::max(generation, other.generation());
+  }
+  return generation;
+}
+
 }  // namespace
+
+bool IsSuperseded(const EtcdTopology& topology, MemberStates states, const State& member) {
+  if (member.cluster_id() == 0 || member.has_leader()) return false;
+  const uint32_t generation = GetClusterGeneration(states, member);
+  return std::ranges::any_of(states, [&](const State& other) {
+    const size_t log_count = std::ranges::count(states, other.cluster_id(), &State::cluster_id);
+    return other.cluster_id() != member.cluster_id() && GetClusterGeneration(states, other) > generation &&
+           (other.has_leader() || log_count >= topology.GetMajority());
+  });
+}
+
+std::vector<State> SelectComparableStates(const EtcdTopology& topology, MemberStates states, const State& own) {
+  std::vector<State> result;
+  for (const State& state : states) {
+    if (IsSuperseded(topology, states, state)) {
+      result.emplace_back(state).set_phase(State::LOST);
+    } else if (own.phase() == State::LOST || state.phase() == State::LOST || state.has_leader() ||
+               state.cluster_id() == 0 || state.cluster_id() == own.cluster_id()) {
+      result.push_back(state);
+    }
+  }
+  return result;
+}
 
 SurveyCounts CountSurvey(const EtcdTopology& topology, MemberStates states) {
   std::set<std::string_view> declared_lost;

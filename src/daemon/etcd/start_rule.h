@@ -37,6 +37,15 @@ struct SurveyCounts {
 
 SurveyCounts CountSurvey(const EtcdTopology& topology, MemberStates states);
 
+// True if the log of `member` is from a former etcd: `states` show another cluster with a higher generation, which has
+// a leader or the logs of a majority.
+bool IsSuperseded(const EtcdTopology& topology, MemberStates states, const pb::EtcdMemberState& member);
+
+// Logs of different clusters cannot be compared. In the result, superseded members are LOST, and the other members with
+// a log of another cluster than `own` are omitted, as if they were silent, unless they have a leader.
+std::vector<pb::EtcdMemberState> SelectComparableStates(const EtcdTopology& topology, MemberStates states,
+                                                        const pb::EtcdMemberState& own);
+
 struct StartDecision {
   enum class Action {
     kWait,

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "absl/strings/numbers.h"
 #include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
 #include "daemon/etcd/client_port.h"
@@ -108,15 +109,17 @@ class Supervisor {
 
   [[noreturn]] void Run() {
     LoadState();
-    StartAccessControl(environment_, config_, own_etcd_, kRevocationPeriod);
+    StartAccessControl(environment_, directory_, config_, own_etcd_, kRevocationPeriod);
     ThrowIfError(client_port_.Listen(member_.GetAddress()), "serve etcd's clients");
     ThrowIfError(client_port_.ListenForMetrics(member_.GetMetricsAddress(), environment_.GetMetrics()),
                  "serve the metrics");
     SpawnOrExit(environment_, member_, [this] { PollEtcdStatus(); });
     SpawnOrExit(environment_, member_, [this] { DetectMtuFaults(); });
     SpawnOrExit(environment_, member_, [this] { RegisterAddresses(); });
+    SpawnOrExit(environment_, member_, [this] { FollowGeneration(); });
     for (Backoff backoff(environment_, {.initial_delay = 200ms, .max_delay = 3s});; backoff.SleepBeforeRetry()) {
       HandleExit(RunEtcd(WaitForLaunch()));
+      is_superseded_ = false;
       state_.set_phase(State::LOST);
       state_.clear_has_leader();
       state_.clear_waiting_run_ids();
@@ -134,11 +137,14 @@ class Supervisor {
  private:
   [[nodiscard]] Path GetSocketDirectory() const { return boot_directory_.value_or(data_directory_); }
   [[nodiscard]] Path GetMarkerFile() const { return *boot_directory_ / "etcd_marker"; }
+  // It is retired with the log that it describes.
+  [[nodiscard]] Path GetGenerationFile() const { return data_directory_ / "member" / "hexad_generation"; }
   [[nodiscard]] bool MayFound() const { return fs::exists(directory_.GetBootstrapFile()); }
 
   // Returns only if a new identity may help.
   void HandleExit(int wait_status) const {
     if (is_stopping_ || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM)) EndProcess(EXIT_SUCCESS);
+    if (is_superseded_) return LogSupersession();
     if (join_attempt_count_ >= kMaxJoinAttemptCount) {
       throw CommandError("etcd {}, in each of {} attempts to join", DescribeWaitStatus(wait_status),
                          join_attempt_count_);
@@ -161,10 +167,17 @@ class Supervisor {
     if (state_.phase() == State::VERIFIED) EndProcess(EXIT_SUCCESS);
   }
 
+  void LogSupersession() const {
+    spdlog::warn("etcd has been rebuilt without {}, whose log is of the former etcd and counts as lost", member_.name);
+  }
+
   void LoadState() {
     state_.set_name(member_.name);
     state_.set_run_id(environment_.DrawRandom());
     state_.set_is_announcing_address(true);
+    if (uint32_t generation = 0; absl::SimpleAtoi(TryReadFile(GetGenerationFile()).value_or(""), &generation)) {
+      state_.set_generation(generation);
+    }
     absl::Status status = ReadLog();
     if (status.ok() && log_.HasState()) status = log_.CheckUnreadTail();
     if (!status.ok()) {
@@ -179,6 +192,7 @@ class Supervisor {
 
   absl::Status ReadLog() {
     const absl::Status status = log_.ReadNewRecords();
+    state_.set_cluster_id(log_.GetClusterId());
     state_.set_term(log_.GetTerm());
     state_.set_last_entry_term(log_.GetLastEntry().first);
     state_.set_last_entry_index(log_.GetLastEntry().second);
@@ -219,8 +233,14 @@ class Supervisor {
     std::vector<State> states = survey_.FetchStates(timeout);
     // A declaration ends with the wait, so that it cannot shorten a later one.
     if (std::ranges::any_of(states, &State::has_leader)) state_.clear_declared_lost();
+    const EtcdTopology topology = GetEtcdTopology(config_);
+    if (state_.phase() != State::LOST && IsSuperseded(topology, states, state_)) {
+      LogSupersession();
+      state_.set_phase(State::LOST);
+      if (boot_directory_) fs::remove(GetMarkerFile());
+    }
     states.push_back(GetState());
-    return states;
+    return SelectComparableStates(topology, states, state_);
   }
 
   EtcdLaunch WaitForLaunch() {
@@ -228,7 +248,7 @@ class Supervisor {
     std::vector<State> states;
     if (state_.phase() == State::VERIFIED) {
       states = SurveyMembers(kCertificateSurveyTimeout);
-      launch = {.initial_cluster = ListConfiguredEtcdPeers(config_)};
+      if (state_.phase() == State::VERIFIED) launch = {.initial_cluster = ListConfiguredEtcdPeers(config_)};
     }
     while (!launch) {
       states = SurveyMembers(kSurveyTimeout);
@@ -353,6 +373,8 @@ class Supervisor {
       ThrowIfError(SyncDirectoryAt(data_directory_), "retire etcd's log");
     }
     log_ = RaftLog(data_directory_);
+    state_.clear_cluster_id();
+    state_.clear_generation();
     state_.set_phase(State::LOST);
   }
 
@@ -410,12 +432,13 @@ class Supervisor {
         is_restarting = true;
         kill(etcd_pid_, SIGKILL);
       }
+      if (is_superseded_) kill(etcd_pid_, SIGKILL);
       has_exited = waitpid(etcd_pid_, &wait_status, WNOHANG) == etcd_pid_;
       FollowLog();
     }
     etcd_pid_ = 0;
     client_port_.MarkStopped();
-    return is_restarting && !is_stopping_ ? std::nullopt : std::optional(wait_status);
+    return is_restarting && !is_stopping_ && !is_superseded_ ? std::nullopt : std::optional(wait_status);
   }
 
   // Advances the marker.
@@ -472,6 +495,21 @@ class Supervisor {
     state_.set_is_announcing_address(false);
   }
 
+  // Saves the generation of each cluster that this member runs in, once that has a volume.
+  [[noreturn]] void FollowGeneration() {
+    for (uint64_t saved_cluster_id = 0;; Sleep(kStatusPeriod)) {
+      const uint64_t cluster_id = state_.cluster_id();
+      if (!state_.has_leader() || cluster_id == 0 || cluster_id == saved_cluster_id) continue;
+      const auto generation = metadata::ReadGeneration(own_etcd_, GetTime() + kSurveyTimeout);
+      if (!generation.ok() || !*generation || cluster_id != state_.cluster_id()) continue;
+      state_.set_generation(**generation);
+      if (**generation == 0 ||
+          ReplaceFileDurably(GetGenerationFile(), std::to_string(**generation), kPublicFileMode).ok()) {
+        saved_cluster_id = cluster_id;
+      }
+    }
+  }
+
   [[noreturn]] void PollEtcdStatus() {
     while (true) {
       const TimePoint old_commit_time = client_port_.GetLastCommitTime();
@@ -515,6 +553,8 @@ class Supervisor {
           large_replies = large_survey.FetchStates(kMtuSurveyPeriod, /*lost_names=*/{}, kMtuProbeBytes);
         }
       });
+      // The survey also finds a rebuild that has happened while this member was cut off.
+      if (etcd_pid_ != 0 && IsSuperseded(GetEtcdTopology(config_), small_replies, state_)) is_superseded_ = true;
       if (was_stalled && is_stalled()) {
         mtu_fault_detector_.RecordSurvey(small_replies, large_replies);
       } else {
@@ -555,6 +595,8 @@ class Supervisor {
   // 0 unless etcd is running.
   pid_t etcd_pid_ = 0;
   bool is_stopping_ = false;
+  // The running etcd is a former one, and must stop.
+  bool is_superseded_ = false;
 };
 
 }  // namespace

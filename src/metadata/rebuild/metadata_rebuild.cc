@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <deque>
+#include <span>
 
 #include "metadata/rebuild/rebuild_writer.h"
 #include "protocol/site_votes.h"
@@ -125,8 +126,8 @@ class MetadataRebuild {
     // A refusal that no controller can lift is reported first.
     HEXAD_RETURN_IF_ERROR(PlanRebuild(options_.nodes, reports, draw_random).status());
     DiskReports controller_reports;
-    HEXAD_RETURN_IF_ERROR(
-        WaitForReports(kAwaitedControllersMessage, [&] { return FetchControllerReports(reports, controller_reports); }));
+    HEXAD_RETURN_IF_ERROR(WaitForReports(kAwaitedControllersMessage,
+                                         [&] { return FetchControllerReports(reports, controller_reports); }));
     return PlanRebuild(options_.nodes, reports, draw_random, controller_reports);
   }
 

@@ -26,7 +26,10 @@ class RebuildPlanner {
  public:
   RebuildPlanner(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
                  absl::FunctionRef<uint64_t()> draw_random, const DiskReports& controller_reports)
-      : reports_(reports), controller_reports_(controller_reports), draw_random_(draw_random), plan_{.nodes = std::move(nodes)} {}
+      : reports_(reports),
+        controller_reports_(controller_reports),
+        draw_random_(draw_random),
+        plan_{.nodes = std::move(nodes)} {}
 
   absl::StatusOr<RebuildPlan> Run() {
     HEXAD_RETURN_IF_ERROR(PlanVolume());
@@ -254,7 +257,8 @@ class RebuildPlanner {
 }  // namespace
 
 absl::StatusOr<RebuildPlan> PlanRebuild(std::vector<pb::NodeRecord> nodes, const DiskReports& reports,
-                                        absl::FunctionRef<uint64_t()> draw_random, const DiskReports& controller_reports) {
+                                        absl::FunctionRef<uint64_t()> draw_random,
+                                        const DiskReports& controller_reports) {
   return RebuildPlanner(std::move(nodes), reports, draw_random, controller_reports).Run();
 }
 

@@ -1,7 +1,11 @@
 #include "metadata/rebuild/rebuild_writer.h"
 
+#include <span>
+
 #include "metadata/cluster_store.h"
+#include "metadata/etcd_authorization.h"
 #include "metadata/keys.h"
+#include "metadata/revocations.h"
 #include "protocol/format_version.h"
 #include "runtime/fiber.h"
 
@@ -44,15 +48,25 @@ absl::Status RebuildWriter::ApplyWrites(Writes writes) {
 }
 
 absl::Status RebuildWriter::WritePlan(const RebuildPlan& plan, uint64_t term_id) {
-  HEXAD_ASSIGN_OR_RETURN(
-      const KeyValueResult previous,
-      store_.Execute({.reads = {{kSegmentPrefix, true}, {kIndexPrefix, true}}, .is_large_scan = true},
-                     GetTime() + timeout_));
-  const std::map<std::string, std::string> values = ListPreparedValues(plan);
+  KeyValueTransaction read{.reads = {{kRevocationPrefix, true}, {kSegmentPrefix, true}, {kIndexPrefix, true}},
+                           .is_large_scan = true};
+  // A new member may not know the revocations, so a user that was created in the empty etcd is not trusted.
+  if (plan.records.revision() != 0) read.reads.push_back({kUserPrefix, true});
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult previous, store_.Execute(read, GetTime() + timeout_));
+  std::map<std::string, std::string> values = ListPreparedValues(plan);
+  // A revocation in the empty etcd is newer than the nodes' records.
+  for (const KeyValue& entry : previous.reads[0]) {
+    const auto value = values.find(entry.key);
+    if (value != values.end() && ParseRevocationTime(value->second) <= ParseRevocationTime(entry.value)) {
+      values.erase(value);
+    }
+  }
   Writes writes;
-  for (const std::vector<KeyValue>& entries : previous.reads) {
+  for (const std::vector<KeyValue>& entries : std::span(previous.reads).subspan(1)) {
     for (const KeyValue& entry : entries) {
-      if (!values.contains(entry.key)) writes.push_back({.key = entry.key, .is_deletion = true});
+      // A controller has created the initial user, unless the nodes' records replace it.
+      if (values.contains(entry.key) || entry.key == kUserPrefix + std::string(kInitialUserName)) continue;
+      writes.push_back({.key = entry.key, .is_deletion = true});
     }
   }
   for (const auto& [key, value] : values) writes.push_back({key, value});
@@ -82,6 +96,12 @@ absl::Status RebuildWriter::WritePlan(const RebuildPlan& plan, uint64_t term_id)
 absl::StatusOr<bool> HasRebuildBegun(KeyValueStore& store, TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, store.Execute({.reads = {{kRebuildKey}}}, deadline));
   return !result.reads[0].empty();
+}
+
+absl::StatusOr<std::optional<Generation>> ReadGeneration(KeyValueStore& store, TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                         GenerationStore(store).Execute({.reads = {{kVolumeKey}}}, deadline));
+  return result.reads[0].empty() ? std::nullopt : std::optional(GetGeneration(result.revision));
 }
 
 }  // namespace hexad::metadata

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "metadata/key_value_store.h"
 #include "metadata/rebuild/rebuild_plan.h"
 
@@ -31,5 +33,8 @@ class RebuildWriter {
 
 // True if a rebuild has begun in this etcd. Suspends.
 absl::StatusOr<bool> HasRebuildBegun(KeyValueStore& store, TimePoint deadline);
+
+// Empty while etcd has no volume. Afterwards it never changes. Suspends.
+absl::StatusOr<std::optional<Generation>> ReadGeneration(KeyValueStore& store, TimePoint deadline);
 
 }  // namespace hexad::metadata

@@ -103,7 +103,7 @@ void RebuildService::AddHandlers(RpcServer& server) {
       });
 }
 
-absl::Status RebuildService::SaveRecords(const pb::MirroredRecords& records) {
+absl::Status RebuildService::SaveRecords(pb::MirroredRecords records) {
   if (records.volume_id() != store_.GetManifests().GetManifest().volume_id()) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "the node has no disk of volume {:016x}",
                      records.volume_id());
@@ -111,12 +111,21 @@ absl::Status RebuildService::SaveRecords(const pb::MirroredRecords& records) {
   Disk& disk = store_.GetEnvironment().GetDisk();
   const std::scoped_lock lock(records_mutex_);
   if (!records_revision_) {
+    // The previous process may have died between renaming the file and syncing the directory.
+    HEXAD_RETURN_IF_ERROR(disk.SyncDirectory());
     const pb::MirroredRecords stored = ReadMirroredRecords(disk);
-    records_revision_ = stored.volume_id() == records.volume_id() ? stored.revision() : 0;
+    const bool is_same_volume = stored.volume_id() == records.volume_id();
+    records_revision_ = is_same_volume ? stored.revision() : 0;
+    segment_count_ = is_same_volume ? stored.segment_count() : 0;
   }
   if (records.revision() <= *records_revision_) return absl::OkStatus();
+  // A sender reads the segments before the revision, so a later revision may come with a lower count.
+  if (metadata::GetGeneration(records.revision()) == metadata::GetGeneration(*records_revision_)) {
+    records.set_segment_count(std::max(records.segment_count(), segment_count_));
+  }
   HEXAD_RETURN_IF_ERROR(metadata::WriteStateFile(disk, kRecordsFileName, records));
   records_revision_ = records.revision();
+  segment_count_ = records.segment_count();
   return absl::OkStatus();
 }
 

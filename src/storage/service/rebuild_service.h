@@ -18,12 +18,13 @@ class RebuildService {
   void AddHandlers(RpcServer& server);
 
  private:
-  absl::Status SaveRecords(const pb::MirroredRecords& records);
+  absl::Status SaveRecords(pb::MirroredRecords records);
 
   CopyStore& store_;
   FiberMutex records_mutex_;
   // Of the stored records. Empty until they have been read.
   std::optional<metadata::Revision> records_revision_;
+  uint32_t segment_count_ = 0;
 };
 
 // For a node whose disk, with `manifest`, is in use, while etcd has no volume. It serves only DiskReportRequest,

@@ -423,7 +423,8 @@ void SaveCutOnWitnesses(RecoveryContext& context, const pb::VolumeEpoch& opened_
 }  // namespace
 
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const RedoBacklog& backlog,
-                        MissedRedo& missed_redo, RecoveryMonitor& monitor, Witnesses& witnesses, const std::atomic<bool>& is_deposed) {
+                        MissedRedo& missed_redo, RecoveryMonitor& monitor, Witnesses& witnesses,
+                        const std::atomic<bool>& is_deposed) {
   // Without the log segment, the position that this server reached as a replica is a VDL too.
   const Lsn durable_lsn = std::max(GetOpenedLsn(claim.volume_epoch()), state.commit_lsn.GetLsn());
   RecoveryContext context{

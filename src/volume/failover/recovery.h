@@ -38,6 +38,7 @@ struct RecoveredLog {
 // further attempt, and may never return. Adds to `missed_redo` the chunks that it needs, if the nodes supply them.
 // It reads no log batch from the nodes that `backlog` has.
 RecoveredLog RecoverLog(VolumeState& state, const pb::VolumeRecord& claim, const RedoBacklog& backlog,
-                        MissedRedo& missed_redo, RecoveryMonitor& monitor, Witnesses& witnesses, const std::atomic<bool>& is_deposed);
+                        MissedRedo& missed_redo, RecoveryMonitor& monitor, Witnesses& witnesses,
+                        const std::atomic<bool>& is_deposed);
 
 }  // namespace hexad::volume

@@ -290,10 +290,10 @@ TEST_F(ClusterStoreTest, RefusesOlderFormatUntilItIsRaised) {
 
 TEST_F(ClusterStoreTest, RefusesNewerFormatAndWritesNothing) {
   Register(MakeNode("x"));
-  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "4"}}}, kNoDeadline)).revision;
-  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 4"));
-  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
-  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 4"));
+  const Revision revision = GetValue(store_.Execute({.writes = {{kFormatKey, "99"}}}, kNoDeadline)).revision;
+  EXPECT_THAT(writer_.ReadVolume(0, kNoDeadline).status(), HasError(StatusCode::kFailedPrecondition, "version 99"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 99"));
+  EXPECT_THAT(writer_.RequestSwitchover({}, kNoDeadline), HasError(StatusCode::kFailedPrecondition, "version 99"));
   EXPECT_EQ(GetValue(store_.Execute({}, kNoDeadline)).revision, revision);
 }
 
@@ -413,7 +413,7 @@ TEST_F(ClusterStoreTest, DeclaredNodeLosesItsCopiesUntilItRegistersAgain) {
 }
 
 TEST_F(ClusterStoreTest, StoredUserWhoseNameIsNotUtf8HidesNoOther) {
-  Commit({});
+  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
   pb::User user;
   for (const char* name : {"jos\xe9", "jos\xc3\xa9"}) {
     user.set_name(name);
@@ -422,8 +422,17 @@ TEST_F(ClusterStoreTest, StoredUserWhoseNameIsNotUtf8HidesNoOther) {
   EXPECT_THAT(GetValue(reader_.ListUsers(kNoDeadline)), ElementsAre(testing::Property(&pb::User::name, user.name())));
 }
 
-TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
+TEST_F(ClusterStoreTest, UsersAreUnavailableWithoutVolume) {
   Commit({});
+  EXPECT_THAT(reader_.ListUsers(kNoDeadline).status(), HasError(StatusCode::kUnavailable, "no volume"));
+  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+  EXPECT_THAT(reader_.ListUsers(kNoDeadline).status(), HasError(StatusCode::kUnavailable, "no volume"));
+  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
+  EXPECT_EQ(GetValue(reader_.ListUsers(kNoDeadline)).size(), 1);
+}
+
+TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
+  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
   pb::User user;
   user.set_name("ada");
   ASSERT_THAT(reader_.CreateUser(user, kNoDeadline), IsOk());
@@ -435,7 +444,7 @@ TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
 }
 
 TEST_F(ClusterStoreTest, StaleSaveDoesNotRestoreRemovedUser) {
-  Commit({});
+  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
   pb::User user;
   user.set_name("ada");
   ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
@@ -450,7 +459,7 @@ TEST_F(ClusterStoreTest, StaleSaveDoesNotRestoreRemovedUser) {
 }
 
 TEST_F(ClusterStoreTest, ControllerDoesNotRestoreRemovedInitialUser) {
-  Commit({});
+  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
   ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
   const pb::User user = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
   ASSERT_THAT(writer_.RemoveUser(user.name(), kNoDeadline), IsOk());
