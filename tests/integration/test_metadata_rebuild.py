@@ -1,5 +1,6 @@
 """`hexad metadata rebuild`, after etcd has lost its data."""
 
+import shutil
 import subprocess
 
 import psycopg
@@ -8,6 +9,7 @@ from psycopg.conninfo import make_conninfo
 
 from backups import wait_for_backup
 from harness import wait_until
+from harness.cluster_directory import ClusterDirectory
 
 
 def wait_for_mirrored_user(cluster, name, is_present):
@@ -71,3 +73,38 @@ def test_running_etcd_members_found_the_new_etcd(create_cluster):
         for process in processes:
             process.kill()
             process.wait()
+
+
+def test_withdrawal_of_access_fails_until_it_would_survive_a_rebuild(create_cluster):
+    cluster = create_cluster(nodes_per_site=2, replicas=0, proxies=0)
+    cluster.run_command("user", "create", "clerk")
+    cluster.kill_processes("server", "storage-a1", "storage-a2", "storage-b1")
+    commands = [("user", "remove", "clerk"), ("user", "password", "hexad"), ("certificates", "revoke", "admin")]
+    for command in commands:
+        result = cluster.run_command(*command, check=False)
+        assert result.returncode == 1 and "have not stored it: storage-a1, storage-a2, storage-b1" in result.stderr
+    cluster.start_processes("storage-b1")
+    assert 'there is no user "clerk"' in cluster.run_command(*commands[0], check=False).stderr
+
+    cluster.wipe_processes("etcd", "storage-b2", "storage-c1", "storage-c2")
+    cluster.kill_processes("storage")
+    cluster.change_processes("metadata", "rebuild", "--declare-lost", "site-c", "storage-b2", "--timeout", 120)
+    assert "clerk" not in cluster.run_command("user", "list").stdout
+    cluster.start_processes("all")
+    cluster.wait_until_healthy()
+    cluster.open_connection().close()
+
+
+def test_restarted_server_refuses_a_revoked_certificate_while_etcd_is_empty(create_cluster, tmp_path):
+    cluster = create_cluster(nodes_per_site=2, replicas=0, proxies=0)
+    shutil.copytree(cluster.directory / "admin", tmp_path / "admin")
+    (tmp_path / "cluster.toml").write_text((cluster.directory / "cluster.toml").read_text().replace("[local]", ""))
+    revoked_host = ClusterDirectory(tmp_path, cluster.binary)
+    cluster.run_command("certificates", "revoke", "admin")
+    wait_until((cluster.directory / "server-a1/revocations").exists, "the server has saved the revocation")
+
+    cluster.wipe_processes("etcd", "storage-c1")
+    wait_for_rebuild_error(cluster, "do not answer: storage-c1")
+    cluster.kill_processes("server", "controller", "etcd")
+    cluster.start_processes("server")
+    wait_until(lambda: "has been revoked" in revoked_host.get_status_text(), "the server refuses the certificate")

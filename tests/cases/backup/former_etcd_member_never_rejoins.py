@@ -1,5 +1,4 @@
 """A member that was unreachable during a rebuild, and has not rebooted, keeps running the former etcd."""
-# xfail: known issue
 import shutil
 import time
 

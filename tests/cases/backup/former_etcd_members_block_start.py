@@ -1,5 +1,4 @@
 """After a rebuild, the members that kept the former etcd's longer logs take the voting slots at the next power loss."""
-# xfail: known issue
 import shutil
 import time
 

@@ -1,5 +1,4 @@
 """A refused `hexad metadata rebuild` leaves an empty etcd, from which the running writer reads that it has no users."""
-# xfail: known issue
 import time
 
 import psycopg

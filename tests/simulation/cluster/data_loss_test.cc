@@ -1,5 +1,6 @@
 // Beyond the fault model: no copy that answers has heard of some commits, and only etcd shows them. Every segment is on
 // a0, a1, b0, b1, c0 and c1.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -87,6 +88,23 @@ class DataLossTest : public testing::TestWithParam<uint64_t> {
     return status.value_or(pb::ServerStatus()).data_loss();
   }
 
+  // Commits marker 'b' on a0, a1, b0 and b1, and restores the first three. `controllers` run meanwhile, and then lose
+  // power. Returns with etcd, the writer and every node but b1 running.
+  void LoseCommitOfEtcdOutage(const Machines& controllers) {
+    SimulatedKeyValueStore& etcd = scenario_.GetSimulator().GetKeyValueStore();
+    Machines etcd_clients = scenario_.GetMachines();
+    etcd_clients.push_back(&GetWriter().GetMachine());
+    for (const Machine* machine : etcd_clients) etcd.BlockHost(*machine);
+    Scenario::StartStoppedMachines(controllers);
+    Scenario::CutPower(scenario_.GetMachines({"c0", "c1"}));
+    TakeSnapshots(scenario_.GetMachines({"a0", "a1", "b0"}));
+    CommitMarker('b');
+    Sleep(2s);
+    Scenario::CutPower(controllers);
+    RestoreSnapshotsInPowerLoss(scenario_.GetMachines({"b1"}));
+    for (const Machine* machine : etcd_clients) etcd.UnblockHost(*machine);
+  }
+
   std::deque<PageEngine> engines_;
   Scenario scenario_{GetParam(), CreateConfiguration()};
   std::vector<std::pair<Machine*, SimulatedDisk::Snapshot>> snapshots_;
@@ -109,6 +127,31 @@ TEST_P(DataLossTest, EveryClaimantWaitsForTheLastHolderAfterThreeRestoredDisks) 
     scenario_.GetMachine("b1").Restart();
     ASSERT_TRUE(WaitForPromotion());
     EXPECT_EQ(ReadMarker(GetWriter()), 'b');
+  });
+}
+
+TEST_P(DataLossTest, ControllersThatStartLateShowTheCommitsOfAnEtcdOutage) {
+  RunTest([&] {
+    LoseCommitOfEtcdOutage(scenario_.GetMachines({"controller-a", "controller-b"}));
+    EXPECT_FALSE(WaitForPromotion(3 * scenario_.GetConfiguration().volume.lease_wait));
+    Scenario::StartStoppedMachines(scenario_.GetMachines({"controller-b", "controller-c"}));
+    const pb::DataLoss loss = WaitForDataLoss();
+    EXPECT_GT(loss.known_lsn(), loss.intact_lsn());
+    scenario_.GetMachine("b1").Restart();
+    ASSERT_TRUE(WaitForPromotion());
+    EXPECT_EQ(ReadMarker(GetWriter()), 'b');
+  });
+}
+
+TEST_P(DataLossTest, LastHolderReportsCommitsThatNoWitnessHasShown) {
+  RunTest([&] {
+    LoseCommitOfEtcdOutage({});
+    ASSERT_TRUE(WaitForPromotion(30s));
+    Machine& holder = scenario_.GetMachine("b1");
+    scenario_.AllowExit(holder, [] {});
+    holder.Restart();
+    ASSERT_TRUE(WaitUntil([&] { return !holder.IsRunning(); }, 5s));
+    EXPECT_THAT(holder.GetExitReason(), testing::HasSubstr("acknowledged commits have been lost"));
   });
 }
 

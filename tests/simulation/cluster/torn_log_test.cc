@@ -204,10 +204,15 @@ TEST(TornLogTest, ReplicaAndCopyAheadOfTheOpenLogAreRebuilt) {
     replica.GetMachine().Resume();
     EXPECT_TRUE(WaitUntil([&] { return replica.GetGapCount() > gap_count; }, 10s));
 
-    // The sixth disk has materialized the commit.
+    // The sixth disk has materialized the commit. Its node reports the loss, and keeps the disk for the operator.
+    Machine& holder = scenario.GetMachine(current_copy.node());
+    scenario.AllowExit(holder, [] {});
     Scenario::StartStoppedMachines(scenario.GetMachines());
+    ASSERT_TRUE(WaitUntil([&] { return !holder.IsRunning(); }, 10s));
+    EXPECT_NE(holder.GetExitReason().find("acknowledged commits have been lost"), std::string::npos);
+    holder.GetDisk().Wipe();
+    holder.Restart();
     scenario.GetOperator().RequireRedundancy();
-    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.copy_diverged"), 1);
     EXPECT_EQ(std::ranges::count(scenario.ReadVolume().memberships.at(0).voters(), current_copy.id(), &pb::Copy::id),
               0);
   });

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "metadata/rebuild/record_mirror.h"
 #include "runtime/check.h"
 
@@ -47,13 +49,16 @@ void RebuildOperator::DestroyMachines(const Machines& machines) {
 
 void RebuildOperator::StartRebuild(const Machines& lost_nodes) {
   metadata::RebuildOptions options{.wait_timeout = 5s, .request_timeout = 500ms};
-  for (const Machine* node : cluster_.GetNodes()) {
-    pb::NodeRecord& record = options.nodes.emplace_back();
-    record.set_name(node->name);
-    record.set_site(node->site);
-    record.set_address(cluster_.GetCurrentAddress(*node));
-    record.set_is_log_node(SimulatedCluster::IsLogNode(*node));
-  }
+  const auto describe_machine = [this](const Machine* machine) {
+    pb::NodeRecord record;
+    record.set_name(machine->name);
+    record.set_site(machine->site);
+    record.set_address(cluster_.GetCurrentAddress(*machine));
+    record.set_is_log_node(SimulatedCluster::IsLogNode(*machine));
+    return record;
+  };
+  std::ranges::transform(cluster_.GetNodes(), std::back_inserter(options.nodes), describe_machine);
+  std::ranges::transform(cluster_.GetControllers(), std::back_inserter(options.controllers), describe_machine);
   for (const Machine* node : lost_nodes) options.lost_nodes.insert(node->name);
   command_machine_.Kill();
   result_.reset();

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "metadata/rebuild/record_mirror.h"
 #include "metadata/revocations.h"
 #include "protocol/log_segment.h"
 #include "simulation/cluster/page_engine.h"
@@ -192,6 +193,155 @@ TEST_P(RebuildTest, KeepsUsersAndRevocationsThroughRepeatedRebuilds) {
       EXPECT_EQ(metadata::ReadRevocations(etcd, kNoDeadline).value().at("server-x"), 7);
     }
     EXPECT_TRUE(absl::IsAlreadyExists(rebuild_operator.RunRebuild({}).status()));
+  });
+}
+
+TEST_P(RebuildTest, KeepsAChangeOfUsersOnceItIsMirrored) {
+  configuration.node_counts = {2, 2, 2};
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    metadata::KeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore().GetDirectClient();
+    const auto mirror_records = [&] {
+      return metadata::MirrorRecords(scenario.GetSimulator().GetTestMachine().GetEnvironment().GetNetwork(), etcd, 5s);
+    };
+    rebuild_operator.StopMirror();
+    pb::User user;
+    user.set_name("ada");
+    ASSERT_TRUE(scenario.GetStore().CreateUser(user, kNoDeadline).ok());
+    ASSERT_TRUE(metadata::SaveRevocation(etcd, "server-x", 7, kNoDeadline).ok());
+    ASSERT_EQ(mirror_records(), absl::OkStatus());
+
+    Scenario::CutPower(scenario.GetServers());
+    Scenario::CutPower(scenario.GetControllers());
+    Scenario::CutPower(scenario.ListNodesInSite("a"));
+    const Machines site_b_nodes = scenario.ListNodesInSite("b");
+    Scenario::CutPower({site_b_nodes.begin() + 1, site_b_nodes.end()});
+    ASSERT_TRUE(scenario.GetStore().RemoveUser("ada", kNoDeadline).ok());
+    EXPECT_THAT(GetMessage(mirror_records()), HasSubstr("is on 3. These have not stored it: a0, a1, b1"));
+    scenario.GetMachine("b1").Restart();
+    ASSERT_EQ(mirror_records(), absl::OkStatus());
+
+    Machines lost_machines = scenario.ListMachinesInSite("c");
+    lost_machines.push_back(&scenario.GetMachine("b0"));
+    rebuild_operator.DestroyEtcd();
+    RebuildOperator::DestroyMachines(lost_machines);
+    Scenario::StartStoppedMachines(scenario.GetMachines());
+    EXPECT_TRUE(absl::IsNotFound(mirror_records()));
+    // The empty etcd keeps a later revocation, and no user.
+    ASSERT_TRUE(metadata::SaveRevocation(etcd, "server-x", 9, kNoDeadline).ok());
+    ASSERT_TRUE(scenario.GetStore().CreateUser(user, kNoDeadline).ok());
+    ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+    EXPECT_THAT(scenario.GetStore().ListUsers(kNoDeadline).value(), testing::IsEmpty());
+    EXPECT_EQ(metadata::ReadRevocations(etcd, kNoDeadline).value().at("server-x"), 9);
+  });
+}
+
+// Every segment is on a0, a1, b0, b1, c0 and c1. The first three have a commit, and are down during its failover.
+class DiscardedCommitTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static ClusterConfiguration CreateConfiguration() {
+    ClusterConfiguration configuration = CreateSmallConfiguration();
+    configuration.node_counts = {2, 2, 2};
+    configuration.server_count = 0;
+    return configuration;
+  }
+
+  // `script` starts after the commit has timed out, with the server and the holders down.
+  void RunTest(const std::function<void()>& script) {
+    scenario_.GetSimulator().RunFiber([&](Environment&) {
+      ASSERT_TRUE(WaitForPromotion());
+      scenario_.GetOperator().RequireRedundancy();
+      ASSERT_EQ(CommitText("old"), absl::OkStatus());
+      // Every node learns that it is durable, so a recovery needs no write quorum for it.
+      Sleep(1s);
+      scenario_.SetLinksBlocked({&server_.GetMachine()}, other_nodes_, true);
+      scenario_.SetLinksBlocked(holders_, other_nodes_, true);
+      ASSERT_TRUE(absl::IsDeadlineExceeded(CommitText("new")));
+      server_.GetMachine().CutPower();
+      Scenario::CutPower(holders_);
+      scenario_.GetSimulator().GetNetwork().UnblockAllLinks();
+      script();
+    });
+  }
+
+  bool WaitForPromotion() {
+    Sleep(1ms);
+    return WaitUntil([&] { return server_.IsPromoted(); }, 20s);
+  }
+
+  absl::Status CommitText(std::string_view text) {
+    RedoTransaction transaction;
+    PageEngine::AddPage(kPage, text, transaction);
+    return server_.Commit(transaction, 200ms);
+  }
+
+  std::string ReadText() {
+    const auto page = std::make_unique<Page>();
+    server_.UseVolume([&](volume::Volume& volume) {
+      EXPECT_EQ(volume.ReadPage(kPage, volume.GetDurableLsn(), *page, GetTime() + 10s), absl::OkStatus());
+    });
+    return {page->payload.data() + kSlotArrayOffset, 3};
+  }
+
+  static constexpr PageId kPage{0, 1};
+  Scenario scenario_{GetParam(), CreateConfiguration()};
+  RebuildOperator rebuild_operator_{scenario_};
+  PageEngine server_{scenario_, "server", "a"};
+  const Machines holders_ = scenario_.GetMachines({"a0", "a1", "b0"});
+  const Machines other_nodes_ = scenario_.GetMachines({"b1", "c0", "c1"});
+};
+
+TEST_P(DiscardedCommitTest, StaysAbsentAfterARebuildWithoutTheNodesOfTheFailover) {
+  RunTest([&] {
+    scenario_.GetMachine("controller-a").CutPower();
+    server_.GetMachine().Restart();
+    ASSERT_TRUE(WaitForPromotion());
+    ASSERT_EQ(ReadText(), "old");
+
+    server_.GetMachine().CutPower();
+    Scenario::CutPower(scenario_.GetControllers());
+    Machines lost_machines = scenario_.ListMachinesInSite("c");
+    lost_machines.push_back(&scenario_.GetMachine("b1"));
+    RebuildOperator::DestroyMachines(lost_machines);
+    rebuild_operator_.DestroyEtcd();
+    Scenario::StartStoppedMachines(holders_);
+    EXPECT_THAT(GetMessage(rebuild_operator_.RunRebuild(other_nodes_).status()),
+                EndsWith("the last failover: controller-a, controller-b"));
+    Scenario::StartStoppedMachines(scenario_.GetMachines({"controller-a", "controller-b"}));
+    ASSERT_EQ(rebuild_operator_.RunRebuild(other_nodes_).status(), absl::OkStatus());
+    Scenario::StartStoppedMachines(lost_machines);
+    server_.GetMachine().Restart();
+    ASSERT_TRUE(WaitForPromotion());
+    EXPECT_EQ(ReadText(), "old");
+  });
+}
+
+TEST_P(DiscardedCommitTest, IsNotShownAsAbsentWhileThreeDisksHaveTheCut) {
+  RunTest([&] {
+    Scenario::CutPower(scenario_.GetMachines({"controller-a", "controller-b"}));
+    server_.GetMachine().Restart();
+    EXPECT_FALSE(WaitForPromotion());
+    EXPECT_THAT(scenario_.GetOperator().FetchServerStatus(server_.GetMachine()).value().recovery_wait_reason(),
+                HasSubstr("fewer than four disks"));
+    if (GetParam() % 2 == 0) {
+      scenario_.GetOperator().DeclareLost(holders_);
+    } else {
+      holders_.front()->Restart();
+    }
+    ASSERT_TRUE(WaitForPromotion());
+    EXPECT_EQ(ReadText(), "old");
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DiscardedCommitTest, testing::Range<uint64_t>(1, 5));
+
+TEST_P(RebuildTest, KeepsTheEngineNameFromTheFirstCommitOn) {
+  configuration.storage.registration_check_period = 1h;
+  Scenario scenario(1, configuration);
+  RebuildOperator rebuild_operator(scenario);
+  scenario.GetSimulator().RunFiber([&](Environment&) {
+    scenario.GetOperator().RequireCommit();
+    rebuild_operator.DestroyEtcd();
+    EXPECT_EQ(rebuild_operator.RunRebuild({}).value().volume.engine_name(), configuration.volume.engine_name);
   });
 }
 

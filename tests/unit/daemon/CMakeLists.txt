@@ -1,5 +1,6 @@
 hexad_add_test(daemon_test
   SOURCES
+    former_members_test.cc
     join_lock_test.cc
     mtu_fault_detector_test.cc
     shared_reads_test.cc
