@@ -105,6 +105,7 @@ hexad_add_library(sql
     functions/template_functions.cc
     optimizer/conditions.cc
     optimizer/join_planner.cc
+    optimizer/lock_plan.cc
     optimizer/optimizer.cc
     optimizer/output_hoisting.cc
     optimizer/parallel_plans.cc

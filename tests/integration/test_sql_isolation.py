@@ -9,10 +9,20 @@ from harness import DEFAULT_TIMEOUT_S
 from sql_client import SqlClient, create_reference_database
 
 SETUP = """
-DROP TABLE IF EXISTS items;
+DROP TABLE IF EXISTS items, parents;
 CREATE TABLE items (id int PRIMARY KEY, value int, tag text UNIQUE);
 CREATE INDEX ON items (value);
 INSERT INTO items VALUES (1, 10, 'a'), (2, 20, 'b')
+"""
+FOREIGN_KEY_SETUP = """
+DROP TABLE IF EXISTS items, parents;
+CREATE TABLE parents (id int PRIMARY KEY, code text UNIQUE, value int);
+INSERT INTO parents VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0), (4, 'd', 0), (5, 'e', 0);
+CREATE TABLE items (id int PRIMARY KEY, value int, owner int REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE,
+                    code text REFERENCES parents (code) ON DELETE SET NULL,
+                    payer int REFERENCES parents DEFERRABLE);
+CREATE INDEX ON items (value);
+INSERT INTO items VALUES (1, 10, 1, NULL, NULL), (2, 20, NULL, 'b', NULL), (3, 30, NULL, NULL, 3)
 """
 READ_ALL = "SELECT * FROM items ORDER BY id"
 
@@ -36,6 +46,35 @@ def build_conflict_cases(name, first, second):
         for ending in ("COMMIT", "ROLLBACK")
     }
 
+
+def delete_parent(parent_id):
+    return f"DELETE FROM parents WHERE id = {parent_id}"
+
+
+def lock_parent(parent_id, clause="FOR UPDATE"):
+    return f"SELECT id FROM parents WHERE id = {parent_id} {clause}"
+
+
+def build_action_case(change, action):
+    """Session 0 runs a referential action on rows that `change` has written after its first snapshot."""
+    return [(0, READ_ALL), (1, change), (1, "COMMIT"), (0, action), (0, "SELECT * FROM items WHERE value = 10"),
+            (0, "UPDATE items SET value = value + 1"), (0, "COMMIT")]
+
+
+REPLACE_ROW = "DELETE FROM items WHERE id = 1; INSERT INTO items VALUES (1, 99)"
+LATERAL_JOINS = {
+    "expression": ", LATERAL (SELECT a.value * 2 AS twice) s WHERE twice <> 40",
+    "output": ", LATERAL (SELECT a.value * 2 AS twice) s, LATERAL (SELECT twice + 1 AS next) t",
+    "values": ", LATERAL (VALUES (a.value + 1)) s (next)",
+    "table": ", LATERAL (SELECT tag, b.value - a.value AS gap FROM items b WHERE b.value >= a.value AND id = 2) s",
+    "lookup": ", LATERAL (SELECT tag FROM items b WHERE b.value = a.value) s",
+    "left_lookup": "LEFT JOIN LATERAL (SELECT tag, 1 AS flag FROM items b WHERE b.value = a.value) s ON true",
+    "left_absent": "LEFT JOIN LATERAL (SELECT 1 AS flag FROM items b WHERE b.id = 2 AND a.value > 15) s ON true",
+    "left_expression": "LEFT JOIN LATERAL (SELECT a.value AS copy WHERE a.value > 15) s ON true",
+    "left_condition": "LEFT JOIN LATERAL (SELECT a.value AS copy) s ON copy < 15",
+    "nested": ", LATERAL (SELECT x + 1 AS y FROM (SELECT a.value AS x) inner_query) s",
+    "aggregate": ", LATERAL (SELECT count(*) FROM items b WHERE b.value <= a.value) s",
+}
 
 # Each step is (session, query). Every session has begun a transaction at the level under test.
 CASES = {
@@ -131,9 +170,73 @@ CASES = {
                            "INSERT INTO items SELECT 3, value FROM d"),
     **build_conflict_cases("join_during_add_column", "ALTER TABLE items ADD COLUMN note text",
                            "SELECT * FROM items a JOIN items b USING (id) ORDER BY id"),
+    **build_conflict_cases("update_replaced_row", REPLACE_ROW, write_row(1, "value + 1")),
+    **build_conflict_cases("delete_replaced_row", REPLACE_ROW, "DELETE FROM items WHERE id = 1"),
+    **build_conflict_cases("lock_replaced_row", REPLACE_ROW, read_row(1) + " FOR UPDATE"),
+    **build_conflict_cases("update_moved_row", "UPDATE items SET id = 3 WHERE id = 1", write_row(1, 12)),
+    **build_conflict_cases("upsert_keeps_snapshot", "UPDATE items SET value = value + 1", "INSERT INTO items "
+                           "VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET value = (SELECT sum(value) FROM items)"),
+    **build_conflict_cases("membership_keeps_its_row", write_row(1, 11), "DELETE FROM items WHERE value + 1 IN "
+                           "(SELECT generate_series(11, 12)) RETURNING id"),
+    **{name: steps for kind, join in LATERAL_JOINS.items() for name, steps in build_conflict_cases(
+        f"lateral_{kind}", write_row(1, 20), f"SELECT * FROM items a {join} ORDER BY a.id FOR UPDATE OF a").items()},
     "join_during_index_build": [
         (1, read_row(1)), (0, "CREATE UNIQUE INDEX ON items (tag, value)"), (0, "COMMIT"),
         (1, "SELECT b.id FROM (VALUES (10, 'a')) a (value, tag) JOIN items b USING (tag, value)"),
+    ],
+}
+ADD_REFERENCE = "INSERT INTO items (id, owner) VALUES (4, 4)"
+FOREIGN_KEY_CASES = {
+    "cascade_of_changed_row": build_action_case(write_row(1, 11), delete_parent(1)),
+    "update_cascade_of_changed_row": build_action_case(write_row(1, 11), "UPDATE parents SET id = 9 WHERE id = 1"),
+    "set_null_of_changed_row": build_action_case(write_row(2, 10), delete_parent(2)),
+    "cascade_of_inserted_row": build_action_case(ADD_REFERENCE, delete_parent(4)),
+    "cascade_of_deleted_row": build_action_case("DELETE FROM items WHERE id = 1", delete_parent(1))[:5],
+    "cascade_beside_changed_row": build_action_case(write_row(2, 21), delete_parent(1))[:5],
+    "check_of_changed_row": build_action_case(write_row(3, 31), delete_parent(3)),
+    **build_conflict_cases("cascade_waits", write_row(1, 11), delete_parent(1)),
+    **build_conflict_cases("cascade_of_moved_row", "UPDATE items SET id = 9 WHERE id = 1", delete_parent(1)),
+    **build_conflict_cases("lock_then_reference", lock_parent(4), ADD_REFERENCE),
+    **build_conflict_cases("lock_then_unique_reference", lock_parent(4), "UPDATE items SET code = 'd' WHERE id = 1"),
+    **build_conflict_cases("sorted_lock_then_reference", "SELECT 1 FROM parents ORDER BY -id FOR UPDATE",
+                           ADD_REFERENCE),
+    **build_conflict_cases("join_lock_then_reference", "SELECT 1 FROM parents p JOIN items i ON p.id = i.id + 1 "
+                           "FOR UPDATE OF p", ADD_REFERENCE),
+    **build_conflict_cases("weak_lock_then_reference", lock_parent(4, "FOR NO KEY UPDATE"), ADD_REFERENCE),
+    **build_conflict_cases("reference_then_lock", ADD_REFERENCE, lock_parent(4)),
+    **build_conflict_cases("reference_then_no_wait", ADD_REFERENCE, lock_parent(4, "FOR UPDATE NOWAIT")),
+    **build_conflict_cases("reference_then_skip", ADD_REFERENCE,
+                           "SELECT id FROM parents ORDER BY id FOR UPDATE SKIP LOCKED"),
+    **build_conflict_cases("table_lock_then_reference", "LOCK parents IN EXCLUSIVE MODE", ADD_REFERENCE),
+    **build_conflict_cases("reference_then_table_lock", ADD_REFERENCE, "LOCK parents IN EXCLUSIVE MODE"),
+    **build_conflict_cases("share_lock_then_reference", "LOCK parents IN SHARE MODE", ADD_REFERENCE),
+    # Under REPEATABLE READ the check reads the latest rows, and gives 23503 instead of 40001.
+    **build_conflict_cases("deferred_deletion_then_reference", f"SET CONSTRAINTS ALL DEFERRED; {delete_parent(4)}",
+                           "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; "
+                           "INSERT INTO items (id, payer) VALUES (4, 4)"),
+    "waiting_lock_admits_update": [
+        (0, ADD_REFERENCE), (1, lock_parent(4)), (0, "UPDATE parents SET value = 1 WHERE id = 4"), (0, "COMMIT"),
+    ],
+    "waiting_lock_admits_reference": [
+        (0, lock_parent(4, "FOR NO KEY UPDATE")), (1, lock_parent(4)), (0, ADD_REFERENCE), (0, "COMMIT"),
+    ],
+    "savepoint_releases_key": [
+        (0, "SAVEPOINT s"), (0, lock_parent(4)), (1, ADD_REFERENCE), (0, "ROLLBACK TO s"), (1, "COMMIT"),
+    ],
+    "many_locks_admit_other_references": [
+        (0, "INSERT INTO parents SELECT generate_series(10, 12000)"),
+        (0, "SELECT count(*) FROM (SELECT 1 FROM parents WHERE id > 4 FOR UPDATE) locked"), (1, ADD_REFERENCE),
+    ],
+    "many_references_to_locked_rows": [
+        (0, lock_parent(4)), (1, lock_parent(5)),
+        (0, "INSERT INTO items (id, owner) SELECT generate_series(10, 1500), 4"),
+        (1, "INSERT INTO items (id, owner) SELECT generate_series(2010, 3500), 5"),
+    ],
+    "check_waits_for_deletion": [(0, "DELETE FROM items WHERE id = 3"), (1, delete_parent(3)), (0, "ROLLBACK")],
+    "constraint_mode_takes_no_snapshot": [
+        (0, "SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS items_payer_fkey IMMEDIATE"), (1, write_row(1, 11)),
+        (1, "COMMIT"), (0, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"), (0, READ_ALL), (2, write_row(1, 12)),
+        (2, "COMMIT"), (0, READ_ALL),
     ],
 }
 # Here Hexad's REPEATABLE READ answers 40001, as docs/sql.md says, where PostgreSQL's leaves its snapshot.
@@ -154,12 +257,12 @@ def wait_until_finished_or_blocked(client, observer):
     return client.receive_response()
 
 
-def run_steps(dsn, isolation, steps):
+def run_steps(dsn, isolation, steps, setup=SETUP):
     """Returns the events in order: (session, query, response or None for a wait)."""
     events, pending_queries = [], {}
     with contextlib.ExitStack() as stack:
         observer, *clients = (stack.enter_context(SqlClient(dsn)) for _ in range(4))
-        observer.execute_checked(SETUP)
+        observer.execute_checked(setup)
         for client in clients:
             client.execute_checked(f"BEGIN ISOLATION LEVEL {isolation}")
         for session, query in steps:
@@ -185,6 +288,14 @@ def test_interleaving_matches_postgres(cluster, postgres, name, isolation):
         assert [response and response.sql_state for _, _, response in actual[:4]] == [None, None, None, "40001"]
     else:
         assert actual == run_steps(create_reference_database(postgres.dsn), isolation, CASES[name])
+
+
+@pytest.mark.parametrize("isolation", ["READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize("name", FOREIGN_KEY_CASES)
+def test_foreign_key_interleaving_matches_postgres(cluster, postgres, name, isolation):
+    actual, expected = (run_steps(dsn, isolation, FOREIGN_KEY_CASES[name], FOREIGN_KEY_SETUP)
+                        for dsn in (cluster.dsn, create_reference_database(postgres.dsn)))
+    assert actual == expected
 
 
 def test_deadlock_aborts_exactly_one_transaction(cluster):

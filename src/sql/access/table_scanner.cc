@@ -5,6 +5,7 @@
 #include "runtime/probe.h"
 #include "sql/access/provisional_locks.h"
 #include "sql/access/speculation.h"
+#include "sql/constraints/foreign_key_enforcer.h"
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
@@ -68,6 +69,12 @@ ScanPlan::ScanPlan(const Table& table, ScanRequest request, ExecutionContext& co
                        !path.index->predicate && (!filter || CanEvaluateRepeatedly(*filter));
   }
   if (filter && (request.locks_rows || can_bypass_index)) CollectColumns(*filter, request.columns);
+  if (request.excludes_references) {
+    for (const Index* index : table.ListIndexes()) {
+      if (index->is_referenced) index->CollectColumns(request.columns);
+      locks_referenced_keys |= index->is_referenced;
+    }
+  }
   codec = RowCodec(table, request.columns);
 }
 
@@ -353,11 +360,33 @@ bool TableScanner::ReadRowOfAnySource() {
   return true;
 }
 
+// A writer of references may lock the row next, and a remover of the row its keys. So this waits for neither kind of
+// lock while it holds the other.
+bool TableScanner::LockRowAndKeys(const auto& lock_row) {
+  if (!plan_.locks_referenced_keys) return lock_row();
+  engine::Transaction& transaction = context_->transaction;
+  ForeignKeyEnforcer& enforcer = context_->foreign_keys.GetEnforcer();
+  enforcer.PrepareToLockKeys(plan_.table);
+  const size_t savepoint = transaction.CreateSavepoint();
+  bool is_locked = false;
+  while (lock_row()) {
+    plan_.codec.DecodeRow(key_, locked_row_buffer_, row_);
+    is_locked = enforcer.LockReferencedKeys(plan_.table, row_, /*may_wait=*/false);
+    if (is_locked || plan_.skips_locked_rows) break;
+    transaction.RollbackToSavepoint(savepoint);
+    enforcer.LockReferencedKeys(plan_.table, row_, /*may_wait=*/true);
+    if (transaction.IsLockedByOther(plan_.table.primary_key.tree, key_)) transaction.RollbackToSavepoint(savepoint);
+  }
+  if (!is_locked) transaction.RollbackToSavepoint(savepoint);
+  transaction.ReleaseSavepoint(savepoint);
+  return is_locked;
+}
+
 bool TableScanner::ReadLockedRow() {
   engine::Transaction& transaction = context_->transaction;
-  // The main job of a ledger: one descent, and no snapshot. A statement with one key takes effect when it has the lock.
-  // With more keys it would act on a different state for each. REPEATABLE READ, and a portal that has a snapshot, must
-  // see the row at that snapshot.
+  // The main job of a ledger: one descent, and no snapshot unless it waits. A statement with one key takes effect when
+  // it has the lock. With more keys it would act on a different state for each. REPEATABLE READ, and a portal that has
+  // a snapshot, must see the row at that snapshot.
   if (prefix_count_ == 1 && IsByPrimaryKey() && plan_.path.IsPointLookup() &&
       context_->isolation == engine::Isolation::kReadCommitted && !context_->has_restored_view &&
       !plan_.skips_locked_rows) {
@@ -366,8 +395,9 @@ bool TableScanner::ReadLockedRow() {
     const ProvisionalLockScope provisional_locks(transaction);
     const size_t savepoint = transaction.CreateSavepoint();
     key_ = prefixes_[next_prefix_++];
-    const bool is_match =
-        transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow();
+    const bool is_match = LockRowAndKeys([&] {
+      return transaction.LockAndGetIfPresent(plan_.path.index->tree, key_, locked_row_buffer_) && RecheckLockedRow();
+    });
     // As in PostgreSQL, a key without a matching row does not stay locked.
     if (!is_match) transaction.RollbackToSavepoint(savepoint);
     transaction.ReleaseSavepoint(savepoint);
@@ -394,8 +424,10 @@ bool TableScanner::LockRow(std::string_view key) {
 
 bool TableScanner::LockCurrentKey() {
   const engine::TreeId tree = plan_.table.primary_key.tree;
-  return plan_.skips_locked_rows ? context_->transaction.TryLockAndGetSameEntry(tree, key_, locked_row_buffer_)
-                                 : context_->transaction.LockAndGetSameEntry(tree, key_, locked_row_buffer_);
+  return LockRowAndKeys([&] {
+    return plan_.skips_locked_rows ? context_->transaction.TryLockAndGetSameEntry(tree, key_, locked_row_buffer_)
+                                   : context_->transaction.LockAndGetSameEntry(tree, key_, locked_row_buffer_);
+  });
 }
 
 bool TableScanner::RecheckLockedRow() {

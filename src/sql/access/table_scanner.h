@@ -27,6 +27,8 @@ struct ScanRequest {
   bool locks_rows = false;
   // SKIP LOCKED: those two pass over a row that another transaction has locked.
   bool skips_locked_rows = false;
+  // FOR UPDATE without NO KEY: they also exclude new references to the row.
+  bool excludes_references = false;
 };
 
 // The path that a ScanPlan takes.
@@ -61,6 +63,8 @@ struct ScanPlan {
   bool is_index_only = false;
   bool locks_rows = false;
   bool skips_locked_rows = false;
+  // The request excludes references, and a foreign key refers to the table.
+  bool locks_referenced_keys = false;
   bool has_volatile_filter = false;
   // Each execution may read the whole table instead, if the index's ranges turn out to be wide.
   bool can_bypass_index = false;
@@ -178,6 +182,8 @@ class TableScanner {
   bool ReadViewRow();
   // Locks `key_`, and reads its latest version into `locked_row_buffer_`. Returns false if it is gone or skipped.
   bool LockCurrentKey();
+  // Calls `lock_row`, which acts as LockCurrentKey does, and locks the row's referenced keys if the plan asks for that.
+  bool LockRowAndKeys(const auto& lock_row);
   // Decodes `locked_row_buffer_`, and applies the filter.
   bool RecheckLockedRow();
 

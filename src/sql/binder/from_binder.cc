@@ -325,6 +325,7 @@ void QueryBinder::LockSource(Source& source, const PgQuery__LockingClause& claus
   RejectFeatureIf(source.lock.has_value(), "more than one locking clause for a table");
   binder_.RequirePrivileges(*source.table, privilege::kUpdate);
   AddRowLock(source, clause.wait_policy, query);
+  source.lock->excludes_references = clause.strength == PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORUPDATE;
 }
 
 void QueryBinder::AddRowLock(Source& source, PgQuery__LockWaitPolicy policy, Query& query) {

@@ -29,6 +29,8 @@ struct RowLock {
   Slot key_slot = 0;
   Slot version_slot = 0;
   bool skips_locked_rows = false;
+  // FOR UPDATE without NO KEY.
+  bool excludes_references = false;
 };
 
 enum class JoinKind { kInner, kLeft, kFull };
@@ -53,6 +55,8 @@ struct Source {
 
   const Table* table = nullptr;
   std::optional<RowLock> lock;
+  // Of a kQuery whose outputs are computed again after a lock: true for its rows, and NULL if a LEFT JOIN found none.
+  std::optional<Slot> presence_slot;
   // One for kQuery, and two for kSetOperation.
   std::vector<std::unique_ptr<Query>> queries;
   SetOperation operation = SetOperation::kUnion;

@@ -132,7 +132,9 @@ void QueryBinder::ConvertMembershipTestsToJoins(Query& query) {
     Subquery& subquery = statement_.subqueries[condition->detail];
     const bool is_correlated = condition->operands.size() > subquery.result.count;
     const auto is_indexed = [this](const Expression& operand) { return IsIndexedColumn(operand, GetScope()); };
-    if (!subquery.is_membership_test || is_correlated || std::ranges::none_of(condition->operands, is_indexed) ||
+    // After a lock wait, a join keeps the subquery's row that had matched, as in PostgreSQL.
+    const bool needs_join = query.locks_rows || std::ranges::any_of(condition->operands, is_indexed);
+    if (!subquery.is_membership_test || is_correlated || !needs_join ||
         std::ranges::any_of(condition->operands, HasSideEffects)) {
       continue;
     }

@@ -247,6 +247,7 @@ void ForeignKeyEnforcer::LockAllReferencedKeys(const Table& table) {
 void ForeignKeyEnforcer::ExcludeValidationIfOrphan(const KeyChange& change) {
   const std::shared_ptr<Relationship> relationship =
       LockRelationship(change.oid, /*is_removal=*/false, TreeLockMode::kRead);
+  BeginStatement();
   if (relationship != nullptr && !HasReferencedRow(*relationship, relationship->ReorderForIndex(change.values))) {
     context_.catalog.LockObject(change.oid, TreeLockMode::kShared);
   }
@@ -311,7 +312,7 @@ void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
   const std::shared_ptr<Relationship> relationship = LockRelationship(change.oid, is_removal, TreeLockMode::kRead);
   if (relationship == nullptr) return;
   const Row values = is_removal ? change.values : relationship->ReorderForIndex(change.values);
-  LockKey(*relationship, values, is_removal);
+  change.is_key_locked ? BeginStatement() : LockKey(*relationship, values, is_removal);
   // The transaction may since have restored the key, or changed the row that referred to it.
   if (HasReferencedRow(*relationship, values)) return;
   if (is_removal ? !HasLastingReference(*relationship, values)
@@ -319,6 +320,11 @@ void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
     return;
   }
   throw MakeViolation(*relationship, values, is_removal, context_);
+}
+
+void ForeignKeyEnforcer::LockRemovedKey(const Relationship& relationship, const Row& values) {
+  BeginStatement();
+  LockKey(relationship, values, /*is_removal=*/true);
 }
 
 void ForeignKeyEnforcer::RunAction(Oid oid, ReferentialAction action, const KeyChange& change) {

@@ -49,6 +49,8 @@ class ForeignKeyEnforcer {
 
   // For kReferenceWritten and kKeyRemoved. Throws 23503.
   void CheckChange(const KeyChange& change);
+  // For a kKeyRemoved whose check is deferred. As in PostgreSQL, new references wait from the removal on.
+  void LockRemovedKey(const Relationship& relationship, const Row& values);
   // For kKeyDeleted and kKeyUpdated, and any action but kNoAction.
   void RunAction(Oid oid, ReferentialAction action, const KeyChange& change);
   // Throws 23503 unless the statement's snapshot has the row that `values`, of the foreign key's columns, refer to.

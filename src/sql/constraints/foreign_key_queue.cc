@@ -85,16 +85,16 @@ void ForeignKeyQueue::ProcessChanges() {
     }
     const auto replacement = replacement_indexes_.find({changes_[index].oid, changes_[index].row});
     const bool is_replaced = replacement != replacement_indexes_.end() && replacement->second > index;
-    const KeyChange change = std::move(changes_[index++]);
-    if (change.kind != kReferenceWritten || !is_replaced) ProcessReference(change);
+    KeyChange change = std::move(changes_[index++]);
+    if (change.kind != kReferenceWritten || !is_replaced) ProcessReference(std::move(change));
   }
   RestoreState(GetState());
 }
 
-void ForeignKeyQueue::ProcessReference(const KeyChange& change) {
+void ForeignKeyQueue::ProcessReference(KeyChange change) {
   const std::shared_ptr<Relationship> relationship = enforcer_->FindRelationship(change.oid);
   if (relationship == nullptr) return;
-  if (change.kind == kReferenceWritten) return CheckOrDefer(change, relationship->key);
+  if (change.kind == kReferenceWritten) return CheckOrDefer(std::move(change), *relationship);
   if (change.kind == kRowMoved) return enforcer_->ExcludeValidationIfOrphan(change);
   if (IsDeferred(relationship->key)) Defer(change);
 }
@@ -120,21 +120,25 @@ size_t ForeignKeyQueue::ProcessRemovals(size_t index) {
     const ReferentialAction action =
         change.kind == kKeyDeleted ? relationship->key.on_delete : relationship->key.on_update;
     if (action == ReferentialAction::kNoAction) {
-      CheckOrDefer({kKeyRemoved, oid, change.values}, relationship->key);
+      CheckOrDefer({kKeyRemoved, oid, change.values}, *relationship);
       continue;
     }
     enforcer_->RunAction(oid, action, change);
     if (!MayKeepReferences(*relationship, action, change)) continue;
     const KeyChange removal{kKeyRemoved, oid, change.values};
     // As in PostgreSQL, the check after SET DEFAULT is never deferred.
-    action == ReferentialAction::kSetDefault ? enforcer_->CheckChange(removal)
-                                             : CheckOrDefer(removal, relationship->key);
+    action == ReferentialAction::kSetDefault ? enforcer_->CheckChange(removal) : CheckOrDefer(removal, *relationship);
   }
   return index;
 }
 
-void ForeignKeyQueue::CheckOrDefer(const KeyChange& change, const ForeignKey& key) {
-  IsDeferred(key) ? Defer(change) : enforcer_->CheckChange(change);
+void ForeignKeyQueue::CheckOrDefer(KeyChange change, const Relationship& relationship) {
+  if (!IsDeferred(relationship.key)) return enforcer_->CheckChange(change);
+  if (change.kind == kKeyRemoved) {
+    enforcer_->LockRemovedKey(relationship, change.values);
+    change.is_key_locked = true;
+  }
+  Defer(change);
 }
 
 void ForeignKeyQueue::Defer(const KeyChange& change) {

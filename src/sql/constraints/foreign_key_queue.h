@@ -41,6 +41,8 @@ struct KeyChange {
   // Of kKeyUpdated.
   Row new_values;
   RowId row;
+  // Of kKeyRemoved: the transaction has locked the key.
+  bool is_key_locked = false;
 };
 
 // One row's insertion, update or deletion. The old or the new members are empty if that version does not exist.
@@ -54,6 +56,7 @@ struct RowChange {
 };
 
 class ForeignKeyEnforcer;
+struct Relationship;
 
 // Its session's fiber owns it.
 class ForeignKeyQueue {
@@ -105,14 +108,14 @@ class ForeignKeyQueue {
   [[nodiscard]] bool CanBePending(const ForeignKey& key) const { return is_processing_ || IsDeferred(key); }
   void AddChange(KeyChange change);
   void ProcessChanges();
-  void ProcessReference(const KeyChange& change);
+  void ProcessReference(KeyChange change);
   // Processes the keys that one row has lost, from `index` of `changes_` on. Returns the index after them.
   size_t ProcessRemovals(size_t index);
   // Runs the deferred checks of `oids`, or all if it is empty.
   void RunChecks(std::span<const Oid> oids);
   void Defer(const KeyChange& change);
   // Checks `change` now, or defers it.
-  void CheckOrDefer(const KeyChange& change, const ForeignKey& key);
+  void CheckOrDefer(KeyChange change, const Relationship& relationship);
   [[nodiscard]] bool IsDeferred(const ForeignKey& key) const;
   void UpdateCharge();
   void Reset();

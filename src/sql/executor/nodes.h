@@ -110,14 +110,19 @@ struct LockedTable {
   SlotRange slots;
   RowLock lock;
 };
-// A condition that is evaluated again if a locked row has changed since the snapshot.
+// What is evaluated again, in the order of the members, if a locked row has changed since the snapshot.
 struct Recheck {
-  Expression condition;
-  // For a LEFT JOIN, the slots that become NULL if it fails. Otherwise the row is dropped.
+  // It fails if this slot is NULL, or if an input or the condition fails.
+  std::optional<Slot> presence_slot;
+  std::vector<Recheck> inputs;
+  std::optional<Expression> condition;
+  // Of a LATERAL source.
+  std::vector<SlotAssignment> outputs;
+  // For a LEFT JOIN, the slots that become NULL instead of a failure. Any other failure drops the row.
   std::optional<SlotSet> nullable_slots;
 };
 // Locks each row, and replaces its columns by their latest values.
-NodePointer MakeLock(NodePointer child, std::vector<LockedTable> tables, std::vector<Recheck> rechecks);
+NodePointer MakeLock(NodePointer child, std::vector<LockedTable> tables, Recheck recheck);
 NodePointer MakeWrite(NodePointer child, Write write);
 
 }  // namespace hexad::sql

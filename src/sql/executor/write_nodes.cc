@@ -1,5 +1,6 @@
 // Row locks and writes. A statement's scans do not see its own writes, so rows can be changed while they are open.
 #include <list>
+#include <ranges>
 
 #include "runtime/probe.h"
 #include "sql/access/table_writer.h"
@@ -10,18 +11,29 @@
 namespace hexad::sql {
 namespace {
 
+// Drops the outputs that are not in `slots`, and adds the slots that `recheck` reads.
+void PrepareRecheck(Recheck& recheck, Program& program, SlotSet& slots) {
+  program.stack_guard.CheckDepth();
+  std::erase_if(recheck.outputs, [&slots](const SlotAssignment& output) { return !slots.Contains(output.slot); });
+  for (const SlotAssignment& output : recheck.outputs) slots |= program.ListUsedSlots(output.value);
+  slots |= program.ListUsedSlots(recheck.condition);
+  for (Recheck& input : std::views::reverse(recheck.inputs)) PrepareRecheck(input, program, slots);
+  if (recheck.presence_slot) slots |= SlotSet(std::vector{*recheck.presence_slot});
+}
+
 struct LockNode : Node {
-  LockNode(NodePointer child, std::vector<LockedTable> tables, std::vector<Recheck> rechecks)
-      : Node({}, std::move(child)), tables(std::move(tables)), rechecks(std::move(rechecks)) {}
+  LockNode(NodePointer child, std::vector<LockedTable> tables, Recheck recheck)
+      : Node({}, std::move(child)), tables(std::move(tables)), recheck(std::move(recheck)) {}
 
   SlotSet PrepareSelf(Program& program) override {
-    SlotSet slots;
-    for (const Recheck& recheck : rechecks) slots |= program.ListUsedSlots(recheck.condition);
+    SlotSet slots = output_slots;
+    PrepareRecheck(recheck, program, slots);
     for (const LockedTable& locked : tables) {
       slots |= SlotSet(std::vector{locked.lock.key_slot, locked.lock.version_slot});
       ScanRequest request{.columns = ColumnSet(locked.slots.count),
                           .locks_rows = true,
-                          .skips_locked_rows = locked.lock.skips_locked_rows};
+                          .skips_locked_rows = locked.lock.skips_locked_rows,
+                          .excludes_references = locked.lock.excludes_references};
       for (size_t column = 0; column < locked.slots.count; ++column) {
         request.columns[column] = slots.Contains(locked.slots[column]) || output_slots.Contains(locked.slots[column]);
       }
@@ -32,7 +44,7 @@ struct LockNode : Node {
   [[nodiscard]] std::string Describe() const override { return "LockRows"; }
 
   std::vector<LockedTable> tables;
-  std::vector<Recheck> rechecks;
+  Recheck recheck;
   std::list<ScanPlan> plans;
 };
 
@@ -55,7 +67,10 @@ class LockOperator final : public UnaryOperator {
     while (true) {
       if (snapshot_row_) GetExecution().DecodeSlots(child_slots_, *std::exchange(snapshot_row_, std::nullopt));
       if (!GetChild().ReadRow()) return false;
-      if (LockRows() && (!snapshot_row_ || RecheckConditions())) return true;
+      if (!LockRows()) continue;
+      if (!snapshot_row_) return true;
+      RecordProbe("sql.join_recheck_after_lock");
+      if (RunRecheck(node_.recheck)) return true;
     }
   }
 
@@ -76,13 +91,16 @@ class LockOperator final : public UnaryOperator {
   }
 
   // As in PostgreSQL, the new versions stay joined to the same rows of the other tables.
-  bool RecheckConditions() {
-    RecordProbe("sql.join_recheck_after_lock");
-    for (const auto& [condition, nullable_slots] : node_.rechecks) {
-      if (GetExecution().Satisfies(condition)) continue;
-      if (!nullable_slots) return false;
-      GetExecution().SetNulls((*nullable_slots & node_.children[0]->output_slots).GetSlots());
+  bool RunRecheck(const Recheck& recheck) {
+    Execution& execution = GetExecution();
+    if ((!recheck.presence_slot || !IsNull(execution.slots[*recheck.presence_slot])) &&
+        std::ranges::all_of(recheck.inputs, [this](const Recheck& input) { return RunRecheck(input); }) &&
+        (!recheck.condition || execution.Satisfies(*recheck.condition))) {
+      for (const auto& [slot, value] : recheck.outputs) execution.SetSlot(slot, execution.Evaluate(value));
+      return true;
     }
+    if (!recheck.nullable_slots) return false;
+    execution.SetNulls((*recheck.nullable_slots & node_.children[0]->output_slots).GetSlots());
     return true;
   }
 
@@ -188,9 +206,9 @@ class RowChangeOperator final : public UnaryOperator {
 
 }  // namespace
 
-NodePointer MakeLock(NodePointer child, std::vector<LockedTable> tables, std::vector<Recheck> rechecks) {
+NodePointer MakeLock(NodePointer child, std::vector<LockedTable> tables, Recheck recheck) {
   return std::make_unique<NodeWithOperator<LockNode, LockOperator>>(std::move(child), std::move(tables),
-                                                                    std::move(rechecks));
+                                                                    std::move(recheck));
 }
 
 NodePointer MakeWrite(NodePointer child, Write write) {

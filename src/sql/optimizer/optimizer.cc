@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/optimizer/conditions.h"
+#include "sql/optimizer/lock_plan.h"
 #include "sql/optimizer/parallel_plans.h"
 #include "sql/types/float.h"
 
@@ -20,31 +21,6 @@ void FoldSource(Source& source, ExecutionContext& context) {
     for (Expression& operand : function.call.operands) FoldConstants(operand, context);
   }
 }
-
-// What a query has to lock, and to check again afterwards. It is collected before planning consumes the conditions.
-struct LockPlan {
-  explicit LockPlan(const Query& query) {
-    if (!query.locks_rows) return;
-    for (const Source& source : query.sources) AddSource(source);
-    if (query.filter) rechecks.push_back({*query.filter});
-  }
-
-  // No locked table is on a nullable side, so nothing changes within one.
-  void AddSource(const Source& source) {
-    if (source.lock) tables.push_back({source.table, source.slots, *source.lock});
-    if (source.kind != Source::Kind::kJoin || source.join_kind == JoinKind::kFull) return;
-    const bool is_inner = source.join_kind == JoinKind::kInner;
-    AddSource(source.operands[0]);
-    if (is_inner) AddSource(source.operands[1]);
-    if (source.condition) {
-      rechecks.push_back(
-          {*source.condition, is_inner ? std::nullopt : std::optional(ListSourceSlots(source.operands[1]))});
-    }
-  }
-
-  std::vector<LockedTable> tables;
-  std::vector<Recheck> rechecks;
-};
 
 std::vector<Expression> TakeConditions(Query& query) {
   std::vector<Expression> conditions;
@@ -171,7 +147,7 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
   HoistOutputs(query);
   MoveHavingConditionsToFilter(query);
   FoldQuery(query);
-  LockPlan locks(query);
+  LockPlan locks = PlanLocks(query, [this] { return AllocateSlot(TypeId::kBoolean); });
   const bool has_limit = query.limit || query.offset;
   const Slot bound_slot = has_limit ? AllocateSlot(TypeId::kInt8) : 0;
   std::vector<Slot> slots = ListSlots(result);
@@ -216,7 +192,7 @@ NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeate
   const bool bounds_sort = limit.limit && !query.includes_ties && !query.locks_rows && !query.has_distinct_on;
   NodePointer root = PlanOutputs(
       std::move(plan), query, slots, bounds_sort ? std::optional(bound_slot) : std::nullopt, [&](NodePointer rows) {
-        if (query.locks_rows) rows = MakeLock(std::move(rows), std::move(locks.tables), std::move(locks.rechecks));
+        if (query.locks_rows) rows = MakeLock(std::move(rows), std::move(locks.tables), std::move(locks.recheck));
         // A write reads all its rows, so it takes the same locks whether or not it reads ahead.
         rows->has_side_effects |= query.locks_rows && !statement_.writes_rows;
         return query.write ? MakeWrite(std::move(rows), std::move(*query.write)) : std::move(rows);
@@ -409,8 +385,11 @@ NodePointer Optimizer::PlanCtes(NodePointer child, const Query& query) {
 
 NodePointer Optimizer::PlanSource(Source& source, const JoinRequest& request) {
   switch (source.kind) {
-    case Source::Kind::kQuery:
-      return PlanQuery(*source.queries[0], source.slots, request.is_repeated);
+    case Source::Kind::kQuery: {
+      NodePointer rows = PlanQuery(*source.queries[0], source.slots, request.is_repeated);
+      if (!source.presence_slot) return rows;
+      return MakeCompute(std::move(rows), {{*source.presence_slot, MakeConstant(TypeId::kBoolean, int64_t{1})}});
+    }
     case Source::Kind::kValues:
       return MakeValues(source.slots, std::move(source.values), source.row_count);
     case Source::Kind::kFunctions:

@@ -52,7 +52,8 @@ class SelectPlan final : public Plan {
                         .columns = ColumnSet(source.columns.size()),
                         .is_limited = query_.limit && query_.aggregates.empty(),
                         .locks_rows = query_.locks_rows,
-                        .skips_locked_rows = query_.skips_locked_rows};
+                        .skips_locked_rows = query_.skips_locked_rows,
+                        .excludes_references = query_.excludes_references};
     const auto add_expression = [&](Expression& expression) {
       FoldConstants(expression, context);
       CollectColumns(expression, request.columns);
@@ -138,6 +139,7 @@ std::unique_ptr<Plan> PlanSelect(Binder& binder, const ast::Node& select) {
                     .is_distinct = !bound.distinct_outputs.empty(),
                     .locks_rows = bound.locks_rows,
                     .skips_locked_rows = bound.locks_rows && bound.sources[0].lock->skips_locked_rows,
+                    .excludes_references = bound.locks_rows && bound.sources[0].lock->excludes_references,
                     .offset = std::move(bound.offset),
                     .limit = std::move(bound.limit)};
   std::vector<std::optional<size_t>> key_outputs;

@@ -27,6 +27,7 @@ struct SelectQuery {
   std::vector<Expression> sort_inputs;
   bool locks_rows = false;
   bool skips_locked_rows = false;
+  bool excludes_references = false;
   std::optional<Expression> offset;
   std::optional<Expression> limit;
   // The closed scanner of an earlier execution, if any, which saves the next one its allocations.
