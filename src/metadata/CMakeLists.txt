@@ -1,5 +1,6 @@
 hexad_add_library(metadata
   SOURCES
+    backup_records.cc
     cluster_store.cc
     etcd_authorization.cc
     etcd_client.cc

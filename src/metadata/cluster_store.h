@@ -65,6 +65,12 @@ struct RegisteredRun {
   std::vector<pb::WalPosition> start_positions;
 };
 
+// An atomic snapshot of what a backup stores of the users.
+struct UserView {
+  std::vector<pb::User> users;
+  pb::UserChanges changes;
+};
+
 struct ControllerView {
   pb::ControllerRecord controller;
   // 0 before the first election.
@@ -187,6 +193,8 @@ class ClusterStore {
   // Includes a tombstone, so the result is empty only in a new cluster. Unavailable while etcd has no volume: it may
   // then have lost the users and their tombstones.
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
+  // The same, with their newest changes.
+  absl::StatusOr<UserView> ReadUsers(TimePoint deadline);
   // For controllers, which may not read users. Does nothing if kInitialUserName exists or has been removed.
   absl::Status CreateInitialUser(const std::string& scram_verifier, TimePoint deadline);
   // AlreadyExists if there is a user of that name.
@@ -195,6 +203,14 @@ class ClusterStore {
   absl::Status SaveUser(const pb::User& user, TimePoint deadline);
   // NotFound if there is no user of that name.
   absl::Status RemoveUser(const std::string& name, TimePoint deadline);
+
+  // Empty if there is none.
+  absl::StatusOr<pb::BackupHead> ReadBackupHead(TimePoint deadline);
+  absl::Status SaveBackupHead(const pb::BackupHead& head, TimePoint deadline);
+  // That of the volume or, before that exists, of BeginRestore. 0 without either.
+  absl::StatusOr<uint64_t> ReadVolumeId(TimePoint deadline);
+  // Aborted if there is a volume, or if a restore has begun.
+  absl::Status BeginRestore(uint64_t volume_id, TimePoint deadline);
 
  private:
   // What the last ReadNodeView found, so that the next one usually takes one transaction.

@@ -3,19 +3,19 @@
 #include "metadata/etcd_authorization.h"
 #include "metadata/keys.h"
 #include "metadata/utf8.h"
+#include "runtime/event_loop.h"
 
 namespace hexad::metadata {
 namespace {
+
+constexpr int kMaxUserChangeCount = 100;
 
 absl::Status MakeNoUserError(const std::string& name) {
   return MakeError(absl::StatusCode::kNotFound, "there is no user {:?}", name);
 }
 
-}  // namespace
-
-absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
-  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
-                         Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}}}, deadline));
+// `result` begins with the reads of kUserPrefix and kVolumeKey.
+absl::StatusOr<std::vector<pb::User>> ParseUsers(const KeyValueResult& result) {
   if (result.reads[1].empty()) {
     return absl::UnavailableError("etcd has no volume: the cluster is new, or awaits `hexad metadata rebuild`");
   }
@@ -26,6 +26,38 @@ absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline
     HEXAD_RETURN_IF_ERROR(ParseRecord(entry, users.emplace_back()));
   }
   return users;
+}
+
+// Appends the change that replaces the user in `result`, which has the reads of that user, kVolumeKey and kLeaseKey.
+absl::Status AddUserChange(const std::string& name, const KeyValueResult& result, pb::UserChanges& changes) {
+  pb::VolumeRecord volume;
+  pb::Lease lease;
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[1], volume).status());
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[2], lease).status());
+  if (changes.changes_size() == kMaxUserChangeCount) changes.mutable_changes()->DeleteSubrange(0, 1);
+  changes.set_count(changes.count() + 1);
+  pb::UserChange& change = *changes.add_changes();
+  change.set_name(name);
+  change.set_commit_lsn(std::max(volume.commit_lsn(), lease.commit_lsn()));
+  change.set_time_us(EventLoop::GetCurrent()->GetClock().GetWallTime().time_since_epoch().count());
+  return result.reads[0].empty() ? absl::OkStatus() : ParseRecord(result.reads[0].front(), *change.mutable_previous());
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                         Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}}}, deadline));
+  return ParseUsers(result);
+}
+
+absl::StatusOr<UserView> ClusterStore::ReadUsers(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                         Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}, {kUserChangesKey}}}, deadline));
+  UserView view;
+  HEXAD_ASSIGN_OR_RETURN(view.users, ParseUsers(result));
+  HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[2], view.changes).status());
+  return view;
 }
 
 absl::Status ClusterStore::CreateInitialUser(const std::string& scram_verifier, TimePoint deadline) {
@@ -65,7 +97,8 @@ absl::Status ClusterStore::UpdateUser(const std::string& name, TimePoint deadlin
                                       absl::FunctionRef<absl::Status(std::optional<pb::User>&)> edit) {
   const std::string key = kUserPrefix + name;
   while (true) {
-    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result, Execute({.reads = {{key}}}, deadline));
+    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                           Execute({.reads = {{key}, {kVolumeKey}, {kLeaseKey}, {kUserChangesKey}}}, deadline));
     std::optional<pb::User> user;
     HEXAD_ASSIGN_OR_RETURN(const Revision revision, ParseOptionalRecord(result.reads[0], user.emplace()));
     if (revision == 0 || user->is_removed()) user.reset();
@@ -75,7 +108,13 @@ absl::Status ClusterStore::UpdateUser(const std::string& name, TimePoint deadlin
       user->set_is_removed(true);
     }
     const KeyValueTransaction::Write write{key, user ? user->SerializeAsString() : "", /*is_deletion=*/!user};
-    absl::Status status = Execute({.comparisons = {{key, revision}}, .writes = {write}}, deadline).status();
+    pb::UserChanges changes;
+    HEXAD_ASSIGN_OR_RETURN(const Revision changes_revision, ParseOptionalRecord(result.reads[3], changes));
+    HEXAD_RETURN_IF_ERROR(AddUserChange(name, result, changes));
+    absl::Status status = Execute({.comparisons = {{key, revision}, {kUserChangesKey, changes_revision}},
+                                   .writes = {write, {kUserChangesKey, changes.SerializeAsString()}}},
+                                  deadline)
+                              .status();
     if (!absl::IsAborted(status)) return status;
   }
 }
