@@ -331,6 +331,12 @@ class ClusterVolume final : public Volume {
                                [this] {
                                  return std::pair{FindPositionsLsn(state_.tail_index, GetDurableLsn()),
                                                   state_.segment_positions.ListPositions()};
+                               },
+                           .get_volume_epoch =
+                               [this] {
+                                 const std::shared_ptr<const ObservedView> view = state_.metadata.GetView();
+                                 return view != nullptr && view->volume ? view->volume->volume_epoch()
+                                                                        : pb::VolumeEpoch();
                                }});
     if (peer_service_ != nullptr) peer_service_->AddHandlers(rpc_server_, [this] { return GetServerView(); });
     const VolumeOptions& options = state_.options;

@@ -343,6 +343,7 @@ class RecoveryAttempt {
   RecoveredLog OpenLog(KeptLog kept) {
     RecoveredLog log{.volume_epoch = volume_epoch_, .segment_lsns = std::move(kept.segment_lsns)};
     OpenNextEpoch(kept.cut, log.segment_lsns, log.volume_epoch);
+    log.volume_epoch.mutable_cuts()->rbegin()->set_id(context_.claim.writer_token());
     // Only a writer that uses the log segment can distribute it.
     const bool has_log_tail = kept.log_end_lsn > kept.durable_lsn && !IsBugInjected("clear_log_flag_with_tail");
     if (!has_log_tail && !ShouldUseLogSegment()) {

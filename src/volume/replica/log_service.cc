@@ -29,6 +29,13 @@ void AddLogServiceHandlers(RpcServer& server, RedoBacklog& backlog, const LogSer
           reply.set_lsn(lsn.GetValue());
           for (const Lsn segment_lsn : segment_lsns) reply.add_segment_lsns(segment_lsn.GetValue());
         }
+        const pb::VolumeEpoch volume_epoch = host.get_volume_epoch();
+        for (const pb::Cut& cut : volume_epoch.cuts()) {
+          if (&cut == &*volume_epoch.cuts().rbegin() ||
+              cut.opened_epoch() == Lsn::FromValue(request.position()).GetEpoch()) {
+            (*reply.mutable_cut_ids())[cut.opened_epoch()] = cut.id();
+          }
+        }
         reply.set_can_resume(backlog.HasRedoAfter(Lsn::FromValue(request.position())));
         return absl::OkStatus();
       });

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/cluster.pb.h"
 #include "rpc/rpc_server.h"
 #include "volume/replica/redo_backlog.h"
 
@@ -18,6 +19,8 @@ struct LogServiceHost {
   std::function<Lsn()> get_durable_lsn;
   // A durable LSN, and for each segment an SCL with which a copy has every record up to it.
   std::function<std::pair<Lsn, std::vector<Lsn>>()> get_segment_lsns;
+  // As this server last read it from etcd.
+  std::function<pb::VolumeEpoch()> get_volume_epoch;
 };
 
 // Serves log_service.proto. `backlog` lives as long as `server`.
