@@ -296,10 +296,14 @@ TEST_F(TransactionTest, SnapshotsFollowObservedSchemaChangesAndExclusiveLocks) {
     EXPECT_TRUE(new_reader->GetCatalogEntry("index", entry, change_lsn));
     new_reader->ObserveCatalogChange(change_lsn);
     EXPECT_EQ(CountEntries(*new_reader, index), 1);
-    EXPECT_EQ(CountEntries(*writer->Begin(), index), 0) << "a snapshot that has not observed the change is durable";
+    EXPECT_EQ(GetSqlState([&] { CountEntries(*writer->Begin(), index); }), "40001")
+        << "a snapshot that has not observed the change is durable";
     EXPECT_NE(old_reader->GetCatalogVersion(), old_version);
     EXPECT_EQ(ReadRemainingEntries(*old_reader->ScanCatalog(change_lsn)).size(), 1);
     EXPECT_FALSE(old_reader->ExistsAtSnapshot(index));
+    EXPECT_EQ(GetSqlState([&] { CountEntries(*old_reader, index); }), "40001");
+    EXPECT_EQ(GetSqlState([&] { old_reader->Get(index, "key", entry); }), "40001");
+    old_reader->DeclareEmptyAtSnapshot(index);
     EXPECT_EQ(CountEntries(*old_reader, index), 0);
 
     writer->Run([&](Transaction& transaction) { transaction.Put(tree, "key", ""); });
