@@ -16,6 +16,7 @@ hexad_add_library(engine
     btree/tree_cursor.cc
     btree/tree_directory.cc
     btree/tree_planner.cc
+    btree/tree_replacements.cc
     btree/tree_search.cc
     btree/tree_writer.cc
     bulk/entry_sorter.cc

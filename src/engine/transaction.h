@@ -192,6 +192,8 @@ class Transaction {
 
   // False if the snapshot precedes the tree. A kRepeatableRead statement must not use such an index.
   virtual bool ExistsAtSnapshot(TreeId tree) = 0;
+  // Also true if the snapshot has a tree that ReplaceTree has made equivalent. Its rows can be read, but not locked.
+  virtual bool IsReadableAtSnapshot(TreeId tree) = 0;
   [[nodiscard]] virtual bool HasCreatedTree(TreeId tree) const = 0;
   // The caller has proved that `tree` belongs to a table that is newer than the transaction's snapshot. Until the
   // transaction ends, it is empty at a snapshot that lacks it. Reading any other tree that is absent throws 40001.
@@ -279,6 +281,8 @@ class Transaction {
   // For a statement that holds kShared and is about to lock rows. The holders of an exclusive mode take no row locks,
   // so this makes later snapshots include all that they committed or saw, durable or not.
   virtual void ObserveExclusiveHolders(TreeId tree) = 0;
+  // The same for a statement that holds kRead, which only the holders of kExclusive have excluded.
+  virtual void ObserveHoldersExcludingReads(TreeId tree) = 0;
 
   // Both are transactional. Dropping needs the exclusive lock; the pages are freed in the background.
   virtual TreeId CreateTree() = 0;
@@ -286,6 +290,10 @@ class Transaction {
   // No entry's key and value together exceed `max_entry_bytes`. If that is under about 4,000, the tree is freed without
   // reading its leaves. A wrong bound leaks the pages of the larger values.
   virtual void DropBoundedTree(TreeId tree, size_t max_entry_bytes) = 0;
+  // DropBoundedTree that needs only kWriteExclusive on the table, for a tree whose entries `replacement` has taken over
+  // in the same encoding. Readers of either tree get the one that their snapshot has, and the locks that they hold on
+  // `tree` keep others from locking `replacement` with kExclusive.
+  virtual void ReplaceTree(TreeId tree, TreeId replacement, size_t max_entry_bytes) = 0;
   // Fills a tree that this transaction has created and not written, with any number of entries from `source`, in any
   // order. Of entries with the same key, one is stored, and the others go to `handle_duplicate`. If that throws, the
   // caller must roll the statement back. Both callbacks may begin statements and read.

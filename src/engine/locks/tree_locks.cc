@@ -63,12 +63,27 @@ void TreeLocks::ReleaseLastShared(LockOwner& owner) {
   }
 }
 
-void TreeLocks::ReleaseExclusive(LockOwner& owner, TreeLock lock, Lsn observed_lsn) {
+void TreeLocks::ReleaseExclusive(LockOwner& owner, TreeLock lock, Lsn observed_lsn, Lsn durable_lsn) {
   {
     const std::scoped_lock queue_lock(mutex_);
     released_lsns_[lock.tree % released_lsns_.size()] = std::max(GetReleasedLsn(lock.tree), observed_lsn);
+    while (!undurable_releases_.empty() && undurable_releases_.front().second <= durable_lsn) {
+      const auto entry = undurable_lsns_.find(undurable_releases_.front().first);
+      if (entry != undurable_lsns_.end() && entry->second <= durable_lsn) undurable_lsns_.erase(entry);
+      undurable_releases_.pop_front();
+    }
+    if (lock.mode == TreeLockMode::kExclusive && observed_lsn > durable_lsn) {
+      undurable_lsns_[lock.tree] = std::max(undurable_lsns_[lock.tree], observed_lsn);
+      undurable_releases_.emplace_back(lock.tree, observed_lsn);
+    }
   }
   RemoveHolder(owner, lock);
+}
+
+Lsn TreeLocks::FindUndurableExclusiveLsn(TreeId tree) {
+  const std::scoped_lock queue_lock(mutex_);
+  const auto entry = undurable_lsns_.find(tree);
+  return entry == undurable_lsns_.end() ? Lsn() : entry->second;
 }
 
 void TreeLocks::RemoveHolder(LockOwner& owner, TreeLock lock) {

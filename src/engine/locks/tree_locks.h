@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -32,9 +33,11 @@ class TreeLocks {
   // Releases the last of `owner.shared_trees`.
   void ReleaseLastShared(LockOwner& owner);
   // `observed_lsn` covers all that the owner has read or committed.
-  void ReleaseExclusive(LockOwner& owner, TreeLock lock, Lsn observed_lsn);
+  void ReleaseExclusive(LockOwner& owner, TreeLock lock, Lsn observed_lsn, Lsn durable_lsn);
   // At least the `observed_lsn` of every exclusive lock on `tree` that has been released.
   [[nodiscard]] Lsn GetReleasedLsn(TreeId tree) const { return released_lsns_[tree % released_lsns_.size()]; }
+  // The newest `observed_lsn` among the released kExclusive locks on exactly `tree`. May be zero if that is durable.
+  Lsn FindUndurableExclusiveLsn(TreeId tree);
 
  private:
   std::atomic<uint32_t>& GetQueueCount(TreeId tree) { return queue_counts_[tree % queue_counts_.size()]; }
@@ -55,6 +58,9 @@ class TreeLocks {
   alignas(kCacheLineBytes) std::mutex mutex_;
   boost::intrusive::list<LockOwner> owners_;
   std::map<TreeId, TreeLockQueue> queues_;
+  // For FindUndurableExclusiveLsn. The second has the same entries in order of their release.
+  std::map<TreeId, Lsn> undurable_lsns_;
+  std::deque<std::pair<TreeId, Lsn>> undurable_releases_;
 };
 
 }  // namespace hexad::engine

@@ -5,6 +5,7 @@
 
 #include "engine/btree/batch_descender.h"
 #include "engine/btree/tree_directory.h"
+#include "engine/btree/tree_replacements.h"
 #include "engine/counter.h"
 #include "engine/locks/advisory_locks.h"
 #include "engine/locks/row_locks.h"
@@ -41,6 +42,7 @@ struct Components {
   PerLoop<BatchDescender> descenders;
   TreeWriter writer{loops, pool, descenders, committer, maintenance, stamp_resets};
   TreeDirectory directory{snapshots, writer};
+  TreeReplacements replacements;
   CounterTable counters;
 
   WaitGraph wait_graph{options.deadlock_timeout};

@@ -119,9 +119,19 @@ TreeId SessionTransaction::CreateTree() {
 }
 
 void SessionTransaction::DropBoundedTree(TreeId tree, size_t max_entry_bytes) {
+  if (FindCreatedTree(tree) == nullptr) LockTree(tree, TreeLockMode::kExclusive);
+  MarkTreeDropped(tree, max_entry_bytes);
+}
+
+void SessionTransaction::ReplaceTree(TreeId tree, TreeId replacement, size_t max_entry_bytes) {
+  HEXAD_CHECK(FindCreatedTree(replacement) != nullptr, "tree {} was not created by this transaction", replacement);
+  MarkTreeDropped(tree, max_entry_bytes);
+  engine_.replacements.AddReplacement(tree, replacement);
+}
+
+void SessionTransaction::MarkTreeDropped(TreeId tree, size_t max_entry_bytes) {
   CheckWritable();
   HEXAD_CHECK(tree > kCatalogTree, "tree {} cannot be dropped", tree);
-  if (FindCreatedTree(tree) == nullptr) LockTree(tree, TreeLockMode::kExclusive);
   const PageId root = GetLatestRoot(tree);
   Erase(kDirectoryTree, EncodeDirectoryKey(TreeState::kLive, tree));
   Put(kDirectoryTree, EncodeDirectoryKey(TreeState::kDropped, tree),

@@ -51,6 +51,7 @@ class SessionTransaction final : public Transaction {
   void PrefetchLocks(TreeId tree, std::span<const std::string> keys) override;
   bool IsRangeInOneCachedLeaf(TreeId tree, std::string_view first_key, std::string_view last_key) override;
   bool ExistsAtSnapshot(TreeId tree) override;
+  bool IsReadableAtSnapshot(TreeId tree) override;
   [[nodiscard]] bool HasCreatedTree(TreeId tree) const override { return FindCreatedTree(tree) != nullptr; }
   void DeclareEmptyAtSnapshot(TreeId tree) override;
   double EstimateRangeFraction(TreeId tree, const KeyRange& range) override;
@@ -84,8 +85,10 @@ class SessionTransaction final : public Transaction {
   void LockTree(TreeId tree, TreeLockMode mode) override;
   bool TryLockTree(TreeId tree, TreeLockMode mode) override;
   void ObserveExclusiveHolders(TreeId tree) override;
+  void ObserveHoldersExcludingReads(TreeId tree) override;
   TreeId CreateTree() override;
   void DropBoundedTree(TreeId tree, size_t max_entry_bytes) override;
+  void ReplaceTree(TreeId tree, TreeId replacement, size_t max_entry_bytes) override;
   void LoadTree(TreeId tree, Cursor& source, DuplicateHandler handle_duplicate) override;
   [[nodiscard]] bool IsWriteSetHalfFull() const override {
     return write_set_.GetPosition().total_bytes > write_set_.GetMaxBytes() / 2;
@@ -168,12 +171,17 @@ class SessionTransaction final : public Transaction {
   [[nodiscard]] const TreeLocation* FindCreatedTree(TreeId tree) const;
   // Absent if the tree does not exist at `snapshot`. A tree that this transaction created is read as it is now.
   std::optional<TreeVersion> FindTreeVersion(TreeId tree, const Snapshot& snapshot);
-  // FindTreeVersion for reading entries. Throws 40001 if the tree is absent, unless it has been declared empty.
+  // For a tree that `snapshot` lacks: the one that it has replaced, or that has replaced it.
+  std::optional<TreeVersion> FindEquivalentVersion(TreeId tree, const Snapshot& snapshot);
+  // The same, but throws 40001 if there is none, unless the tree has been declared empty.
+  std::optional<TreeVersion> GetSubstituteVersion(TreeId tree, const Snapshot& snapshot);
+  // FindTreeVersion, or else GetSubstituteVersion.
   std::optional<TreeVersion> GetReadableVersion(TreeId tree, const Snapshot& snapshot);
   // Throws 42P01 if the tree does not exist.
   PageId GetLatestRoot(TreeId tree);
 
   Counter& GetCounter(TreeId tree);
+  void MarkTreeDropped(TreeId tree, size_t max_entry_bytes);
   // Queues the tree's pages for freeing.
   void DiscardTree(TreeId tree);
 

@@ -51,7 +51,10 @@ Lsn SessionTransaction::Commit() {
     }
     created_trees_.clear();
     prewriter_.Clear(/*is_committed=*/true);
-    for (const TreeId tree : dropped_trees_) DiscardTree(tree);
+    for (const TreeId tree : dropped_trees_) {
+      engine_.replacements.ForgetDroppedTree(tree);
+      DiscardTree(tree);
+    }
   }
   if (commit_lsn != Lsn()) {
     last_commit_lsn_ = commit_lsn;
@@ -176,10 +179,12 @@ void SessionTransaction::ReleaseAfter(const Savepoint& savepoint) {
   }
   locked_rows_.resize(savepoint.locked_row_count);
   for (; exclusive_trees_.size() > savepoint.exclusive_tree_count; exclusive_trees_.pop_back()) {
-    engine_.tree_locks.ReleaseExclusive(owner_, exclusive_trees_.back(), observed_lsn_);
+    engine_.tree_locks.ReleaseExclusive(owner_, exclusive_trees_.back(), observed_lsn_,
+                                        engine_.snapshots.GetVisibleLsn());
   }
   while (owner_.shared_trees.size() > savepoint.shared_tree_count) engine_.tree_locks.ReleaseLastShared(owner_);
   for (; created_trees_.size() > savepoint.created_tree_count; created_trees_.pop_back()) {
+    engine_.replacements.CancelReplacement(created_trees_.back().tree);
     DiscardTree(created_trees_.back().tree);
   }
   dropped_trees_.resize(savepoint.dropped_tree_count);

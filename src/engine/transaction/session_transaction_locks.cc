@@ -220,6 +220,10 @@ void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
   if (!NeedsTreeLock(lock)) return;
   const LockWaitLimits limits = GetWaitLimits();
   if (mode <= TreeLockMode::kShared) return engine_.tree_locks.AcquireShared(owner_, lock, limits);
+  // Before this tree, so that the awaited readers can still lock it for their next statements.
+  if (mode == TreeLockMode::kExclusive) {
+    for (const TreeId predecessor : engine_.replacements.ListPredecessors(tree)) LockTree(predecessor, mode);
+  }
   engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
   exclusive_trees_.push_back(lock);
   RecordObservation(engine_.snapshots.GetLastCommitLsn());
@@ -233,6 +237,12 @@ bool SessionTransaction::TryLockTree(TreeId tree, TreeLockMode mode) {
 
 void SessionTransaction::ObserveExclusiveHolders(TreeId tree) {
   RecordObservation(engine_.tree_locks.GetReleasedLsn(tree));
+}
+
+void SessionTransaction::ObserveHoldersExcludingReads(TreeId tree) {
+  const Lsn bound = engine_.tree_locks.GetReleasedLsn(tree);
+  if (bound <= observed_lsn_ || bound <= engine_.snapshots.GetVisibleLsn()) return;
+  if (const Lsn lsn = engine_.tree_locks.FindUndurableExclusiveLsn(tree); lsn != Lsn()) RecordObservation(lsn);
 }
 
 bool SessionTransaction::AcquireAdvisoryLock(const AdvisoryLock& lock, bool may_wait) {

@@ -76,6 +76,10 @@ bool SessionTransaction::ExistsAtSnapshot(TreeId tree) {
   return FindTreeVersion(tree, GetStatementSnapshot()).has_value();
 }
 
+bool SessionTransaction::IsReadableAtSnapshot(TreeId tree) {
+  return ExistsAtSnapshot(tree) || FindEquivalentVersion(tree, GetStatementSnapshot());
+}
+
 void SessionTransaction::DeclareEmptyAtSnapshot(TreeId tree) {
   if (std::ranges::find(empty_trees_, tree) == empty_trees_.end()) empty_trees_.push_back(tree);
 }
@@ -96,8 +100,12 @@ bool SessionTransaction::ReadEntry(const Snapshot& snapshot, size_t visible_writ
       }
     }
   }
-  const std::optional<TreeVersion> version = GetReadableVersion(tree, snapshot);
-  return version && reader_.ReadEntry(version->root, key, version->lsn, value, prefetcher_.TakeHint(tree, key, hash));
+  if (const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot)) [[likely]] {
+    return reader_.ReadEntry(version->root, key, version->lsn, value, prefetcher_.TakeHint(tree, key, hash));
+  }
+  // A hint would be of the wrong tree.
+  const std::optional<TreeVersion> version = GetSubstituteVersion(tree, snapshot);
+  return version && reader_.ReadEntry(version->root, key, version->lsn, value);
 }
 
 std::unique_ptr<Cursor> SessionTransaction::Scan(TreeId tree, KeyRange range, bool is_reverse) {
@@ -280,10 +288,13 @@ void SessionTransaction::AdvanceSnapshot(Lsn lsn) {
 
 std::unique_ptr<Cursor> SessionTransaction::OpenCursor(const Snapshot& snapshot, size_t visible_write_count,
                                                        TreeId tree, KeyRange range, bool is_reverse) {
+  const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
+  // A request to merge nodes names `tree`, so it cannot be for a substitute's.
   const TransactionCursor::Source source{*this, write_set_, reader_, engine_.snapshots,
-                                         is_writer_ ? &engine_.maintenance : nullptr};
+                                         is_writer_ && version ? &engine_.maintenance : nullptr};
   return std::make_unique<TransactionCursor>(source, snapshot, visible_write_count, tree,
-                                             GetReadableVersion(tree, snapshot), std::move(range), is_reverse);
+                                             version ? version : GetSubstituteVersion(tree, snapshot), std::move(range),
+                                             is_reverse);
 }
 
 const TreeLocation* SessionTransaction::FindCreatedTree(TreeId tree) const {
@@ -300,7 +311,22 @@ std::optional<TreeVersion> SessionTransaction::FindTreeVersion(TreeId tree, cons
 
 std::optional<TreeVersion> SessionTransaction::GetReadableVersion(TreeId tree, const Snapshot& snapshot) {
   const std::optional<TreeVersion> version = FindTreeVersion(tree, snapshot);
-  if (!version && std::ranges::find(empty_trees_, tree) == empty_trees_.end()) [[unlikely]] {
+  return version ? version : GetSubstituteVersion(tree, snapshot);
+}
+
+std::optional<TreeVersion> SessionTransaction::FindEquivalentVersion(TreeId tree, const Snapshot& snapshot) {
+  for (const TreeId other : engine_.replacements.ListEquivalentTrees(tree)) {
+    if (const std::optional<PageId> root = engine_.directory.FindRoot(reader_, other, snapshot.GetLsn())) {
+      RecordProbe("engine.equivalent_tree_read");
+      return TreeVersion{*root, snapshot.GetLsn()};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<TreeVersion> SessionTransaction::GetSubstituteVersion(TreeId tree, const Snapshot& snapshot) {
+  const std::optional<TreeVersion> version = FindEquivalentVersion(tree, snapshot);
+  if (!version && std::ranges::find(empty_trees_, tree) == empty_trees_.end()) {
     RecordProbe("engine.tree_absent_at_snapshot");
     throw Error(sql_state::kSerializationFailure,
                 "could not serialize access due to a concurrent schema change: tree {} does not exist at LSN {}", tree,

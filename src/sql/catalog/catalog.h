@@ -125,7 +125,7 @@ class SessionCatalog {
 
   // These two are for REPEATABLE READ. They throw 40001 if the rows have moved to a new tree since the snapshot. The
   // trees of a table that is newer than the snapshot then read as empty.
-  SnapshotCoverage GetSnapshotCoverage(const Table& table);
+  SnapshotCoverage GetSnapshotCoverage(const Table& table, bool locks_rows);
   // Also throws 40001 if an index is newer.
   void CheckSnapshotCoversTable(const Table& table);
   // While a statement is planned for such a snapshot: pairs of a table's OID and one of its `nullable_column_ids`.

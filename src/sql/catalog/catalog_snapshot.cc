@@ -101,14 +101,15 @@ const Table* SessionCatalog::FindSnapshotTable(const Table& table) {
   return same_name_table != nullptr ? same_name_table : GetSnapshotWhole()->FindTableByOid(table.oid);
 }
 
-SnapshotCoverage SessionCatalog::GetSnapshotCoverage(const Table& table) {
+SnapshotCoverage SessionCatalog::GetSnapshotCoverage(const Table& table, bool locks_rows) {
   SnapshotCoverage coverage{.index_count = table.indexes.size()};
   // A plan is never newer than `version_`, which only rises on the writer. A replica plans at the snapshot.
   if (!transaction_.IsWriter()) return coverage;
   UpdateVersion();
   if ((!has_own_changes_ && !IsSnapshotOlder()) || transaction_.HasCreatedTree(table.primary_key.tree)) return coverage;
 
-  const bool has_rows_at_snapshot = transaction_.ExistsAtSnapshot(table.primary_key.tree);
+  const bool has_rows_at_snapshot = locks_rows ? transaction_.ExistsAtSnapshot(table.primary_key.tree)
+                                               : transaction_.IsReadableAtSnapshot(table.primary_key.tree);
   const Table* const old_table = FindSnapshotTable(table);
   if (old_table == nullptr) {
     if (!GetCommittedPart(engine::CatalogView::kSnapshot, table.key, snapshot_parts_)->stored_entry.empty())
@@ -120,14 +121,15 @@ SnapshotCoverage SessionCatalog::GetSnapshotCoverage(const Table& table) {
   if (!has_rows_at_snapshot) ThrowConcurrentChange("table", table.name);
   coverage.nullable_column_ids = ListNullableColumns(table, *old_table);
   const auto is_newer = [this](const Index& index) {
-    return index.state == IndexState::kReady && !transaction_.ExistsAtSnapshot(GetTreeOfFinishedIndex(index));
+    return index.state == IndexState::kReady && !transaction_.IsReadableAtSnapshot(GetTreeOfFinishedIndex(index));
   };
   coverage.index_count = std::ranges::find_if(table.indexes, is_newer) - table.indexes.begin();
   return coverage;
 }
 
 void SessionCatalog::CheckSnapshotCoversTable(const Table& table) {
-  if (GetSnapshotCoverage(table).index_count < table.indexes.size()) ThrowConcurrentChange("table", table.name);
+  if (GetSnapshotCoverage(table, /*locks_rows=*/true).index_count < table.indexes.size())
+    ThrowConcurrentChange("table", table.name);
 }
 
 void SessionCatalog::AdvanceSnapshot(Lsn lsn) {

@@ -288,7 +288,12 @@ bool ForeignKeyEnforcer::HasLastingReference(Relationship& relationship, const R
     if (!key || key == awaited_key) return key.has_value();
     const size_t savepoint = transaction.CreateSavepoint();
     // The holder of a stronger table lock takes no row locks. It may only be building an index.
-    if (transaction.TryLockTree(tree, TreeLockMode::kShared)) transaction.LockAndGetLatest(tree, *key, stored_value_);
+    if (transaction.TryLockTree(tree, TreeLockMode::kShared)) {
+      // A large COPY may have replaced the tree since it was locked for reading.
+      const std::shared_ptr<Relationship> current = FindRelationship(relationship.key.oid);
+      if (current != nullptr && current->table.primary_key.tree == tree)
+        transaction.LockAndGetLatest(tree, *key, stored_value_);
+    }
     transaction.RollbackToSavepoint(savepoint);
     transaction.ReleaseSavepoint(savepoint);
     BeginStatement();

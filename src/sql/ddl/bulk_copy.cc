@@ -1,5 +1,7 @@
 #include "sql/ddl/bulk_copy.h"
 
+#include <algorithm>
+
 #include "runtime/probe.h"
 #include "sql/ddl/schema_change.h"
 #include "sql/ddl/table_builds.h"
@@ -43,7 +45,7 @@ bool TryRebuildWithRows(ExecutionContext& context, const Table& table, uint64_t 
   CheckSnapshotIsCurrent(context, *old_table);
   Table new_table = *old_table;
   std::optional<RowReader> old_rows(std::in_place, context, *old_table);
-  BuildTable(context, new_table, [&] {
+  const auto read_old_or_new_row = [&] {
     if (old_rows) {
       if (const Row* row = old_rows->ReadRow()) return row;
       // The rest may take long, and needs no snapshot.
@@ -51,8 +53,15 @@ bool TryRebuildWithRows(ExecutionContext& context, const Table& table, uint64_t 
       BeginLatestSnapshot(context);
     }
     return read_row();
-  });
-  DropTrees(context.transaction, *old_table);
+  };
+  if (std::ranges::count(new_table.indexes, IndexState::kBuilding, &Index::state) > 0) {
+    // This finishes the index, and so must wait until its build has released the table.
+    BuildTable(context, new_table, read_old_or_new_row);
+    DropTrees(context.transaction, *old_table);
+  } else {
+    BuildTreesInSameLayout(context, new_table, read_old_or_new_row);
+    ReplaceTrees(context.transaction, *old_table, new_table);
+  }
   context.catalog.StoreTable(new_table);
   return true;
 }

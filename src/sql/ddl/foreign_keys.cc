@@ -144,7 +144,7 @@ void ValidateForeignKey(ExecutionContext& context, Oid oid) {
 
 std::vector<Table> LockReferencingTables(ExecutionContext& context, const Table& table, std::optional<Oid> index_oid) {
   if (std::ranges::none_of(table.ListIndexes(), &Index::is_referenced)) return {};
-  return LockMatchingTables(context, [&](const Table& other) {
+  return LockMatchingTables(context, table.oid, [&](const Table& other) {
     return other.oid != table.oid && std::ranges::any_of(other.foreign_keys, [&](const ForeignKey& key) {
              return RefersTo(key, table, index_oid);
            });

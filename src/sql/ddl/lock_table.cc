@@ -42,7 +42,8 @@ void LockNamedTable(ExecutionContext& context, QualifiedName name, int mode) {
     }
     context.transaction.LockTree(*locked_tree, ConvertMode(mode));
     if (mode == kShareUpdateExclusive) context.catalog.LockObject(table->oid, engine::TreeLockMode::kExclusive);
-    if (mode > kAccessShare) context.transaction.ObserveExclusiveHolders(*locked_tree);
+    mode > kAccessShare ? context.transaction.ObserveExclusiveHolders(*locked_tree)
+                        : context.transaction.ObserveHoldersExcludingReads(*locked_tree);
   }
 }
 

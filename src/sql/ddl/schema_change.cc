@@ -126,17 +126,6 @@ std::vector<Table> LockMatchingTables(ExecutionContext& context, Oid referenced_
   return tables;
 }
 
-std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate) {
-  std::vector<Table> tables;
-  const std::shared_ptr<const Catalog> catalog = context.catalog.GetWhole();
-  for (const auto& [key, candidate] : catalog->tables) {
-    if (!predicate(candidate)) continue;
-    const auto is_match = [&](const Table& table) { return table.oid == candidate.oid && predicate(table); };
-    std::ranges::move(LockMatchingTables(context, candidate.oid, is_match), std::back_inserter(tables));
-  }
-  return tables;
-}
-
 void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool may_be_missing) {
   if (may_be_missing) {
     return context.SendNotice(sql_state::kSuccessfulCompletion,

@@ -39,8 +39,6 @@ Table LockExistingTable(ExecutionContext& context, QualifiedName name,
 // that reference. Checks no privilege.
 std::vector<Table> LockMatchingTables(ExecutionContext& context, Oid referenced_oid,
                                       absl::FunctionRef<bool(const Table&)> predicate);
-// The same, for any reference. Reads the whole catalog.
-std::vector<Table> LockMatchingTables(ExecutionContext& context, absl::FunctionRef<bool(const Table&)> predicate);
 // Throws 3F000 or 42P01, or with `may_be_missing` sends a notice.
 void ReportMissingRelation(ExecutionContext& context, QualifiedName name, bool may_be_missing);
 

@@ -100,8 +100,12 @@ void ThrowDuplicateRow(ExecutionContext& context, const Table& table, const Inde
 }
 
 void BuildTable(ExecutionContext& context, Table& table, absl::FunctionRef<const Row*()> read_row) {
-  engine::Transaction& transaction = context.transaction;
   ResetLayout(table);
+  BuildTreesInSameLayout(context, table, read_row);
+}
+
+void BuildTreesInSameLayout(ExecutionContext& context, Table& table, absl::FunctionRef<const Row*()> read_row) {
+  engine::Transaction& transaction = context.transaction;
   const RowCodec codec(table);
   GeneratingCursor entries([&](IndexEntry& entry) {
     const Row* row = read_row();
@@ -129,6 +133,15 @@ void CreateTrees(engine::Transaction& transaction, Table& table) {
 void DropTrees(engine::Transaction& transaction, const Table& table) {
   transaction.DropBoundedTree(table.primary_key.tree, GetMaxEntryBytes(table, table.primary_key));
   for (const Index& index : table.indexes) DropIndexTrees(transaction, table, index);
+}
+
+void ReplaceTrees(engine::Transaction& transaction, const Table& table, const Table& replacement) {
+  const auto replace_tree = [&](const Index& index, const Index& new_index) {
+    transaction.ReplaceTree(index.tree, new_index.tree, GetMaxEntryBytes(table, index));
+  };
+  replace_tree(table.primary_key, replacement.primary_key);
+  for (size_t position = 0; position < table.indexes.size(); ++position)
+    replace_tree(table.indexes[position], replacement.indexes[position]);
 }
 
 void DropIndexTrees(engine::Transaction& transaction, const Table& table, const Index& index) {

@@ -54,6 +54,10 @@ void BuildIndex(ExecutionContext& context, const Table& table, Index& index);
 // Gives `table` new trees, which hold the rows that `read_row` returns until it returns null. Does not validate them,
 // except that it throws 23505 for a duplicate.
 void BuildTable(ExecutionContext& context, Table& table, absl::FunctionRef<const Row*()> read_row);
+// The same, but the definition changes in nothing else, so earlier plans can read the trees. No index is being built.
+void BuildTreesInSameLayout(ExecutionContext& context, Table& table, absl::FunctionRef<const Row*()> read_row);
+// Drops the trees of `table` in favor of those that it has built, without waiting for the table's readers.
+void ReplaceTrees(engine::Transaction& transaction, const Table& table, const Table& replacement);
 // Gives `table` new, empty trees.
 void CreateTrees(engine::Transaction& transaction, Table& table);
 void DropTrees(engine::Transaction& transaction, const Table& table);

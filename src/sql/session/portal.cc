@@ -125,7 +125,7 @@ void SessionPortal::Open(PlanLease plan, bool has_source) {
   if (plan_->UsesTables()) {
     view_ = context_.transaction.SaveReadView();
   } else if (has_source) {
-    catalog_ = context_.catalog.GetWhole();
+    catalog_ = context_.catalog.GetWholeForListing();
   }
   state_ = State::kOpened;
 }

@@ -31,18 +31,23 @@ struct PlanRestrictions {
 
 PlanRestrictions ListRestrictions(const Plan& plan, SessionCatalog& catalog) {
   PlanRestrictions restrictions;
-  const auto add_table = [&](const Table& table) {
+  const auto add_table = [&](const Table& table, bool locks_rows) {
     if (table.IsView()) return;
-    const SnapshotCoverage coverage = catalog.GetSnapshotCoverage(table);
+    const SnapshotCoverage coverage = catalog.GetSnapshotCoverage(table, locks_rows);
     if (coverage.index_count == table.indexes.size() && coverage.nullable_column_ids.empty()) return;
     const bool has_all_indexes = coverage.index_count == table.indexes.size();
     restrictions.index_count =
         std::min(restrictions.index_count, has_all_indexes ? SIZE_MAX - 1 : coverage.index_count);
     for (const uint32_t id : coverage.nullable_column_ids) restrictions.nullable_columns.emplace_back(table.oid, id);
   };
-  if (plan.table != nullptr) add_table(*plan.table);
-  for (const TableUse& use : plan.table_uses) add_table(*use.table);
+  if (plan.table != nullptr) add_table(*plan.table, plan.statement_class != StatementClass::kRead);
+  for (const TableUse& use : plan.table_uses) add_table(*use.table, use.locks_rows);
   return restrictions;
+}
+
+void ObserveEarlierHolders(const Table& table, bool locks_rows, ExecutionContext& context) {
+  locks_rows ? context.transaction.ObserveExclusiveHolders(table.primary_key.tree)
+             : context.transaction.ObserveHoldersExcludingReads(table.primary_key.tree);
 }
 
 void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {
@@ -239,9 +244,7 @@ void StatementPreparer::BeginUncheckedStatement(SessionStatement& statement) {
   }
   if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidDefinitionsNewerThanSnapshot(statement);
   // Not at Parse, whose reply would then wait for a commit that may never become durable.
-  if (statement.plan->statement_class != StatementClass::kRead) {
-    context_.transaction.ObserveExclusiveHolders(statement.plan->table->primary_key.tree);
-  }
+  ObserveEarlierHolders(*statement.plan->table, statement.plan->statement_class != StatementClass::kRead, context_);
   context_.transaction.HideLaterWrites();
 }
 
@@ -262,9 +265,7 @@ void StatementPreparer::LockUsedTablesAndUpdatePlan(SessionStatement& statement)
   }
   if (statement.plan->table_uses.empty()) return;
   if (context_.isolation == engine::Isolation::kRepeatableRead) AvoidDefinitionsNewerThanSnapshot(statement);
-  for (const TableUse& use : statement.plan->table_uses) {
-    if (use.locks_rows) context_.transaction.ObserveExclusiveHolders(use.table->primary_key.tree);
-  }
+  for (const TableUse& use : statement.plan->table_uses) ObserveEarlierHolders(*use.table, use.locks_rows, context_);
   context_.transaction.HideLaterWrites();
 }
 

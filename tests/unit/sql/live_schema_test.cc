@@ -323,6 +323,72 @@ TEST(LargeBuildTest, CopyIndexBuildAndRewriteExceedATransactionsLimit) {
   RunWithServer(run_statements, {}, kSmallTransactions);
 }
 
+TEST(LargeBuildTest, CopyNeitherWaitsForReadersNorChangesWhatTheyRead) {
+  for (const char* key : {"PRIMARY KEY", ""}) {
+    SCOPED_TRACE(key);
+    const auto run_statements = [key](TestServer& server) {
+      TestClient loader(server);
+      TestClient dump(server);
+      TestClient sleeper(server);
+      TestClient migrator(server);
+      loader.Query(fmt::format(R"(CREATE TABLE t (id int {}, dropped text, k int UNIQUE);
+          INSERT INTO t VALUES (-1, 'x', -1); ALTER TABLE t DROP dropped, ADD added int DEFAULT 7)",
+                               key));
+      Sleep(100ms);
+      dump.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE t IN ACCESS SHARE MODE; SELECT 1");
+
+      EXPECT_EQ(loader.Query("BEGIN"), "BEGIN");
+      EXPECT_EQ(CopyRows(loader, 20'000), "COPY 20000");
+      EXPECT_EQ(migrator.Query("SELECT * FROM t"), "-1,-1,7");
+      loader.Query("ROLLBACK");
+      // Planned before the commit, and reads after it.
+      std::string sleeper_response;
+      sleeper.StartQuery("WITH pause AS (SELECT pg_sleep(60)) SELECT (SELECT added FROM t WHERE k = -1) FROM pause",
+                         sleeper_response);
+      EXPECT_EQ(CopyRows(loader, 20'000), "COPY 20000");
+      EXPECT_EQ(sleeper_response, "");
+      Sleep(61s);
+      EXPECT_EQ(sleeper_response, "7");
+      EXPECT_EQ(migrator.Query("SELECT count(*), sum(added) FROM t"), "20001,140007");
+
+      std::string response;
+      migrator.StartQuery("ALTER TABLE t DROP added", response);
+      EXPECT_EQ(dump.Query("SELECT * FROM t"), "-1,-1,7");
+      EXPECT_EQ(dump.Query("SELECT * FROM t WHERE k IN (-1, 5)"), "-1,-1,7");
+      EXPECT_EQ(response, "") << "the reader's lock outlasts the rebuild";
+      dump.Query("COMMIT");
+      Sleep(1s);
+      EXPECT_EQ(response, "ALTER TABLE");
+      EXPECT_EQ(dump.Query("SELECT * FROM t WHERE k IN (-1, 5) ORDER BY k"), "-1,-1;5,5");
+      VerifyContents(server);
+    };
+    RunWithServer(run_statements, {}, kSmallTransactions);
+  }
+}
+
+TEST(LargeBuildTest, ForeignKeyCheckThatWaitedForACopyFindsItsRows) {
+  const auto run_statements = [](TestServer& server) {
+    TestClient loader(server);
+    TestClient client(server);
+    TestClient old_writer(server);
+    loader.Query(R"(CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);
+                    CREATE TABLE t (id int PRIMARY KEY, k int, parent int DEFAULT 1 REFERENCES parents);
+                    INSERT INTO t VALUES (-1, -1, NULL))");
+    Sleep(100ms);
+    old_writer.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");
+    loader.Query("BEGIN");
+    EXPECT_EQ(CopyRows(loader, 20'000), "COPY 20000");
+    std::string response;
+    client.StartQuery("DELETE FROM parents", response);
+    EXPECT_EQ(response, "");
+    loader.Query("COMMIT");
+    Sleep(1s);
+    EXPECT_EQ(response, "23503");
+    EXPECT_EQ(old_writer.Query("UPDATE t SET k = 0 WHERE id = -1"), "40001");
+  };
+  RunWithServer(run_statements, {}, kSmallTransactions);
+}
+
 // Changes rows of t until it is destroyed. No two rows ever have the same k, but rows take each other's values.
 class RowShuffler {
  public:

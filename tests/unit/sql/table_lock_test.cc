@@ -22,5 +22,23 @@ TEST(TableLockTest, WriteObservesAnExclusiveHolderWhenItIsExecutedAndNotWhenItIs
   });
 }
 
+TEST(TableLockTest, ReadObservesOnlyHoldersThatExcludedIt) {
+  for (const char* query :
+       {"SELECT k FROM t", "SELECT t.k FROM t JOIN t AS other USING (id)",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE t IN ACCESS SHARE MODE; SELECT k FROM t"}) {
+    for (const auto& [mode, expected] : {std::pair("ACCESS EXCLUSIVE", "7"), std::pair("EXCLUSIVE", "-1")}) {
+      SCOPED_TRACE(fmt::format("{} / {}", mode, query));
+      RunWithServer([&](TestServer& server) {
+        TestClient holder(server);
+        CreateNumberedTable(holder, 1);
+        Sleep(1s);
+        server.storage.SetDurabilityPaused(true);
+        EXPECT_EQ(holder.Query(fmt::format("LOCK TABLE t IN {} MODE; UPDATE t SET k = 7", mode)), "UPDATE 1");
+        EXPECT_EQ(TestClient(server).Query(query), expected);
+      });
+    }
+  }
+}
+
 }  // namespace
 }  // namespace hexad::sql
