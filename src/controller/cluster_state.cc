@@ -228,10 +228,11 @@ size_t ClusterState::CountSegmentsWithoutQuorum(absl::FunctionRef<bool(const Seg
 
 bool ClusterState::IsAwaitingLostDisks() const {
   const auto has_read_quorum = [this](const Segment& segment) {
-    return segment.rule.IsReadQuorum(segment.rule.SelectMembers([&](size_t index) {
-      const pb::Copy& copy = segment.rule.GetMembers()[index];
-      return !metadata::IsCopyLost(copy, nodes_.at(copy.node()).record);
-    }));
+    return (segment.IsLogSegment() && log_position_) ||
+           segment.rule.IsReadQuorum(segment.rule.SelectMembers([&](size_t index) {
+             const pb::Copy& copy = segment.rule.GetMembers()[index];
+             return !metadata::IsCopyLost(copy, nodes_.at(copy.node()).record);
+           }));
   };
   return CountSegmentsWithoutQuorum(has_read_quorum) > 0;
 }
@@ -358,6 +359,7 @@ void ClusterState::ApplyVolume(const pb::VolumeRecord& volume, metadata::Revisio
     segment.log_only_base.reset();
   }
   log_segment_.progress = {};
+  log_position_.reset();
   lag_tracker_.DiscardVoidLsns(volume.volume_epoch());
 }
 
@@ -470,6 +472,12 @@ bool ClusterState::HasOnlyIntactVoters(const Node& node) const {
     }
   }
   return has_voter;
+}
+
+void ClusterState::RecordLogPosition(const pb::ServerStatus* writer) {
+  const bool is_current =
+      writer != nullptr && writer->has_log_position() && writer->log_position().volume_epoch() == GetVolumeEpoch();
+  log_position_ = is_current ? std::optional(writer->log_position()) : std::nullopt;
 }
 
 void ClusterState::RecordWriterStatus(const pb::ServerStatus& writer, TimePoint now) {

@@ -156,6 +156,8 @@ class ClusterState {
   void RecordFailure(const std::string& node, Liveness liveness, TimePoint now);
   // Updates Node::deliveries from `writer.unreachable_nodes`. Ignores a writer of another volume epoch.
   void RecordWriterStatus(const pb::ServerStatus& writer, TimePoint now);
+  // Null if no writer answers. Ignores a position of another volume epoch.
+  void RecordLogPosition(const pb::ServerStatus* writer);
   // While a recovery waits, a copy must also catch up with records that are not durable.
   void SetRecoveryWaiting(bool is_waiting) { is_recovery_waiting_ = is_waiting; }
   // Updates Node::deliveries after a poll. `has_failed`: the node has made no progress towards an announced revision.
@@ -173,7 +175,10 @@ class ClusterState {
   // The highest Node::membership_revision.
   [[nodiscard]] metadata::Revision GetMembershipRevision() const { return membership_revision_; }
   [[nodiscard]] const pb::MetadataHistory& GetHistory() const { return history_; }
-  // True if some segment's copies that are not lost are no read quorum. Only the return of a disk ends that.
+  // Set while the writer of the current volume epoch answers, and commits through the log segment.
+  [[nodiscard]] const std::optional<pb::LogSegmentPosition>& GetLogPosition() const { return log_position_; }
+  // True if some segment's copies that are not lost are no read quorum, and no writer stands in for one. Only the
+  // return of a disk ends that.
   [[nodiscard]] bool IsAwaitingLostDisks() const;
   // A node that has seen writes which etcd lacks, or null.
   [[nodiscard]] const Node* FindOldEtcdReporter() const;
@@ -243,6 +248,7 @@ class ClusterState {
   std::vector<std::string> volume_sites_;
   LagTracker lag_tracker_;
   bool is_recovery_waiting_ = false;
+  std::optional<pb::LogSegmentPosition> log_position_;
 };
 
 }  // namespace hexad::controller

@@ -12,8 +12,8 @@ namespace {
 
 using Member = SegmentHealth::Member;
 
-// Like SegmentPlanner, it remembers nothing of why an earlier step was taken. A log copy fills in the time that VDL
-// lags, so it needs none of that planner's rules for disk space and slow transfers.
+// Like SegmentPlanner, it remembers only the nodes on which learners have stalled. A log copy fills in the time that
+// VDL lags, so it needs none of that planner's rules for the space and rate of transfers.
 class LogSegmentPlanner {
  public:
   LogSegmentPlanner(const PlanningContext& context, Segment& segment)
@@ -59,11 +59,19 @@ class LogSegmentPlanner {
     return nodes;
   }
 
-  static bool IsUnsuitable(const Node& node) { return node.record.is_draining() || node.IsImpaired(); }
+  // While every log node drains, commits still use them until the switchover, and so need their redundancy.
+  [[nodiscard]] bool IsUnsuitable(const Node& node) const {
+    const auto stays = [](const auto& entry) {
+      const pb::NodeRecord& record = entry.second.record;
+      return record.is_log_node() && !record.is_draining() && !record.is_removed();
+    };
+    return node.IsImpaired() || (node.record.is_draining() && (!context_.state.IsLogSegmentNeeded() ||
+                                                               std::ranges::any_of(context_.state.GetNodes(), stays)));
+  }
 
   // The voters of `site` that should be replaced, the worst first.
   [[nodiscard]] std::vector<MemberSet> ListLeavingVoters(const std::string& site) const {
-    // The failure that ends the write quorum also ends the read quorum, without which no voter can be replaced.
+    // The next failure can end the read quorum, without which no writer can take over.
     const bool is_urgent =
         CountMembers(health_.GetLiveMembers() & segment_.voters) < kLogVoterCount - kLogVotersPerSite;
     const Duration timeout = is_urgent ? 0s : context_.options.repair.replacement_delay;
@@ -115,7 +123,7 @@ class LogSegmentPlanner {
   std::optional<pb::Membership> PlanChange() {
     const RepairOptions& options = context_.options.repair;
     if (segment_.IsJoint()) return AdvanceJoint(segment_, health_, options, context_.now, context_.awaited);
-    if (!segment_.rule.IsReadQuorum(health_.GetLiveMembers())) return std::nullopt;
+    if (!segment_.rule.IsReadQuorum(health_.GetLiveMembers()) && !health_.HasCommittingWriter()) return std::nullopt;
     const MemberSet caught_up = segment_.learners != 0 ? SelectCaughtUp(segment_, health_, options, context_.now) : 0;
     for (const std::string& site : context_.state.GetVolumeSites()) PlanSite(site, caught_up);
     if (const MemberSet lagging = segment_.learners & ~edit_.dropped_learners & ~caught_up; lagging != 0) {
@@ -127,7 +135,24 @@ class LogSegmentPlanner {
       edit_.promoted_learners = edit_.removed_voters = 0;
     }
     if (edit_.ChangesVoters()) RecordProbe("controller.log_voter_change");
-    return edit_.IsEmpty() ? std::nullopt : std::optional(ApplyEdit(segment_, edit_));
+    if (edit_.IsEmpty()) return std::nullopt;
+    pb::Membership membership = ApplyEdit(segment_, edit_);
+    for (const pb::Replacement& replacement : stalled_replacements_) {
+      auto& stored = *membership.mutable_replacements();
+      const auto entry = std::ranges::find(stored, replacement.copy_id(), &pb::Replacement::copy_id);
+      *(entry == stored.end() ? stored.Add() : &*entry) = replacement;
+    }
+    return membership;
+  }
+
+  // The record of the worst of a site's `leaving` voters.
+  [[nodiscard]] pb::Replacement GetReplacement(const std::vector<MemberSet>& leaving) const {
+    pb::Replacement replacement;
+    if (leaving.empty()) return replacement;
+    replacement.set_copy_id(health_.GetMembers()[std::countr_zero(leaving.front())].copy->id());
+    const auto& stored = segment_.membership.replacements();
+    const auto entry = std::ranges::find(stored, replacement.copy_id(), &pb::Replacement::copy_id);
+    return entry == stored.end() ? replacement : *entry;
   }
 
   void PlanSite(const std::string& site, MemberSet caught_up) {
@@ -141,11 +166,24 @@ class LogSegmentPlanner {
     }
     size_t unplaced_count = leaving.size();
     std::vector<const Node*> promoted_nodes;
+    pb::Replacement replacement = GetReplacement(leaving);
+    std::vector<const Node*> free_nodes = ListFreeNodes(site, health_.GetAllMembers());
+    std::ranges::stable_sort(free_nodes, {}, [&](const Node* node) {
+      return std::ranges::count(replacement.stalled_nodes(), node->record.name());
+    });
+    size_t stalled_count = 0;
     for (MemberSet learners = health_.SelectSite(site) & segment_.learners; learners != 0; learners &= learners - 1) {
       const size_t index = std::countr_zero(learners);
       const Member& learner = health_.GetMembers()[index];
       if (unplaced_count == 0 || context_.IsExpired(learner, 0s, 0s) || IsUnsuitable(*learner.node)) {
         edit_.dropped_learners |= GetMemberBit(index);
+        continue;
+      }
+      if (stalled_count < free_nodes.size() && context_.HasMissedDeadline(segment_, learner, replacement)) {
+        RecordProbe("controller.relocate_log_learner");
+        edit_.dropped_learners |= GetMemberBit(index);
+        AddStalledNode(learner.copy->node(), replacement);
+        ++stalled_count;
         continue;
       }
       --unplaced_count;
@@ -154,7 +192,8 @@ class LogSegmentPlanner {
       promoted_nodes.push_back(learner.node);
     }
     edit_.removed_voters |= SelectReplacedVoters(leaving, promoted_nodes);
-    for (const Node* node : ListFreeNodes(site, health_.GetAllMembers())) {
+    if (stalled_count > 0) stalled_replacements_.push_back(std::move(replacement));
+    for (const Node* node : free_nodes) {
       if (unplaced_count == 0) break;
       --unplaced_count;
       edit_.new_learners.push_back(context_.placement.CreateLogCopy(*node));
@@ -167,6 +206,7 @@ class LogSegmentPlanner {
   Segment& segment_;
   const SegmentHealth health_;
   MembershipEdit edit_;
+  std::vector<pb::Replacement> stalled_replacements_;
 };
 
 }  // namespace

@@ -132,9 +132,10 @@ std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, 
   const MemberSet witnesses = SelectInstalledVoters(segment, health);
   // Every trusted read quorum gives a valid target. Keeping the lowest means that a target whose only holder has died
   // is replaced, and that the target does not recede under load.
-  if (const std::optional<Lsn> lsn = health.FindTrustedReadQuorumLsn(witnesses)) {
-    progress.target_lsn = std::min(*lsn, progress.target_lsn.value_or(*lsn));
-  }
+  std::optional<Lsn> lsn = health.FindTrustedReadQuorumLsn(witnesses);
+  // The log segment can commit without a read quorum. Only its writer completes records, so that knows the target too.
+  if (!lsn && (lsn = health.FindWriterLsn())) RecordProbe("controller.target_from_writer");
+  if (lsn) progress.target_lsn = std::min(*lsn, progress.target_lsn.value_or(*lsn));
   // A record that no leaving voter has acknowledged has a write quorum of the new set already. So log-only voters that
   // cannot catch up can still leave, and free their nodes for the full copy that lets the others catch up.
   const MemberSet leaving = segment.voters & ~segment.next_voters;
@@ -187,7 +188,8 @@ pb::Membership ApplyEdit(const Segment& segment, const MembershipEdit& edit) {
 bool CanFinishJoint(const ClusterState& state, const pb::Membership& joint) {
   const Segment segment(joint, TimePoint());
   const SegmentHealth health(state, segment);
-  return segment.rule.IsTrustedReadQuorum(health.GetReadReplies()) && CanReachNextQuorum(segment, health);
+  return (segment.rule.IsTrustedReadQuorum(health.GetReadReplies()) || health.HasCommittingWriter()) &&
+         CanReachNextQuorum(segment, health);
 }
 
 // Removing the voter would not do: with a site down, the rest are no quorum. The copy can then never return, so the
@@ -204,6 +206,7 @@ MemberSet SelectCaughtUp(Segment& segment, const SegmentHealth& health, const Re
   if (!progress.catch_up_lsn || now - progress.catch_up_sample_time > options.max_catch_up_lag) {
     // Older replies would omit records that the writer sent before it knew of the learners.
     progress.catch_up_lsn = health.FindReadQuorumLsn(SelectInstalledVoters(segment, health));
+    if (!progress.catch_up_lsn) progress.catch_up_lsn = health.FindWriterLsn();
     progress.catch_up_sample_time = now;
   }
   return progress.catch_up_lsn ? health.SelectReached(*progress.catch_up_lsn) : 0;

@@ -11,6 +11,10 @@ struct PlanningContext {
   // had a delivery fault for the respective timeout. `silent_timeout` also applies to a delivery fault.
   [[nodiscard]] bool IsExpired(const SegmentHealth::Member& member, Duration silent_timeout,
                                Duration refusing_timeout) const;
+  // True if `learner` is filling, and its node has fetched nothing for `stall_timeout`. That doubles with each earlier
+  // miss of this node in `replacement`.
+  [[nodiscard]] bool HasMissedDeadline(const Segment& segment, const SegmentHealth::Member& learner,
+                                       const pb::Replacement& replacement) const;
 
   const ClusterState& state;
   const ControllerOptions& options;
@@ -20,5 +24,8 @@ struct PlanningContext {
   // While false, a segment with no change in progress keeps its number of extra voters.
   bool may_start_extra_voter_change = true;
 };
+
+// Remembers that a learner on `node` has missed its deadline.
+void AddStalledNode(const std::string& node, pb::Replacement& replacement);
 
 }  // namespace hexad::controller

@@ -30,7 +30,7 @@ SegmentHealth::Member AssessCopy(SegmentId segment, const pb::Copy& copy, const 
 }  // namespace
 
 SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment)
-    : lag_tracker_(state.GetLagTracker()), segment_(segment) {
+    : lag_tracker_(state.GetLagTracker()), segment_(segment), log_position_(state.GetLogPosition()) {
   for (const pb::Copy& copy : segment.rule.GetMembers()) {
     members_.push_back(AssessCopy(segment.membership.segment(), copy, state.GetNodes().at(copy.node())));
   }
@@ -39,6 +39,17 @@ SegmentHealth::SegmentHealth(const ClusterState& state, const Segment& segment)
   lost_ = SelectMembers(GetAllMembers(), [](const Member& member) { return member.health <= CopyHealth::kFailed; });
   current_ =
       SelectMembers(live_, [&](const Member& member) { return member.node->status.epoch() == state.GetVolumeEpoch(); });
+}
+
+bool SegmentHealth::HasCommittingWriter() const {
+  // A set holds a write quorum of the old voters exactly if its complement is no read quorum.
+  return segment_.IsLogSegment() && log_position_ && !segment_.rule.IsReadQuorum(~live_);
+}
+
+std::optional<Lsn> SegmentHealth::FindWriterLsn() const {
+  if (!segment_.IsLogSegment() || !log_position_ || log_position_->membership_epoch() < segment_.membership.epoch())
+    return std::nullopt;
+  return Lsn::FromValue(log_position_->pgcl());
 }
 
 MemberSet SegmentHealth::SelectSite(const std::string& site) const {

@@ -85,6 +85,11 @@ class SegmentHealth {
   // The same for a trusted read quorum (I6). Every record that had a write quorum before they replied is at or below
   // it.
   [[nodiscard]] std::optional<Lsn> FindTrustedReadQuorumLsn(MemberSet members) const;
+  // True for a log segment whose writer answers, and whose live voters let it commit.
+  [[nodiscard]] bool HasCommittingWriter() const;
+  // The log segment's PGCL, from a writer that has adopted the membership. No later record completes under an older
+  // one.
+  [[nodiscard]] std::optional<Lsn> FindWriterLsn() const;
   // As in protocol/log_only_base.h, from the current members. Nothing for a segment without log-only copies.
   [[nodiscard]] std::optional<ChainPoint> FindLogOnlyBase() const;
 
@@ -93,6 +98,7 @@ class SegmentHealth {
 
   const LagTracker& lag_tracker_;
   const Segment& segment_;
+  const std::optional<pb::LogSegmentPosition>& log_position_;
   absl::InlinedVector<Member, 12> members_;
   MemberSet live_ = 0;
   MemberSet ready_ = 0;

@@ -12,11 +12,6 @@ namespace {
 using pb::Replacement;
 using Purpose = Placement::Purpose;
 
-// With a low `stall_timeout`, a learner still needs the time to connect to its peers.
-constexpr Duration kMinProgressTimeout = 10s;
-// The progress timeout doubles with each earlier miss on the same node, at most this often.
-constexpr ptrdiff_t kMaxProgressTimeoutDoublingCount = 4;
-constexpr int kMaxStalledNodeCount = 16;
 // Once a voter's return has cancelled this many replacements, the next one runs to its end.
 constexpr uint32_t kMaxCancellationCount = 2;
 
@@ -329,21 +324,13 @@ void SegmentPlanner::AdvanceOperation(const std::string& site, Operation& operat
     return DiscardFailedVoters(site);
   RecordProbe("controller.relocate_learner");
   edit_.dropped_learners |= target;
-  auto& stalled_nodes = *operation.record.mutable_stalled_nodes();
-  stalled_nodes.Assign(constraints.stalled_nodes.begin(), constraints.stalled_nodes.end());
-  if (stalled_nodes.size() > kMaxStalledNodeCount) stalled_nodes.DeleteSubrange(0, 1);
+  if (is_stalled) AddStalledNode(learner.copy->node(), operation.record);
 }
 
 bool SegmentPlanner::HasMissedDeadline(const Operation& operation, const Member& learner) const {
   // The next rebalancing would choose the stalled node again, and move copies for as long as the stall lasts.
   if (operation.source == 0 || operation.priority <= Replacement::REBALANCE) return false;
-  const ptrdiff_t miss_count = std::ranges::count(operation.record.stalled_nodes(), learner.copy->node());
-  const Duration timeout = std::max(options_.stall_timeout, kMinProgressTimeout) *
-                           (1 << std::min(miss_count, kMaxProgressTimeoutDoublingCount));
-  const TimePoint progress_time =
-      std::max({segment_.learner_start_times.at(learner.copy->id()), learner.node->liveness_since,
-                learner.node->fill_progress.GetLastProgressTime()});
-  return learner.health == CopyHealth::kFilling && context_.now - progress_time >= timeout;
+  return context_.HasMissedDeadline(segment_, learner, operation.record);
 }
 
 bool SegmentPlanner::RelocateCopy(const Node& source, Purpose purpose, const Placement::Constraints& constraints,

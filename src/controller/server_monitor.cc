@@ -18,8 +18,10 @@ void ServerMonitor::Run() {
     const TimePoint start_time = GetTime();
     PollServers();
     poll_start_time_ = start_time;
-    if (const Server* writer = FindWriter()) state_.RecordWriterStatus(*writer->status, writer->status_time);
-    state_.SetRecoveryWaiting(FindWriter() == nullptr && std::ranges::any_of(servers_, [](const Server& server) {
+    const Server* const writer = FindWriter();
+    if (writer != nullptr) state_.RecordWriterStatus(*writer->status, writer->status_time);
+    state_.RecordLogPosition(writer == nullptr ? nullptr : &*writer->status);
+    state_.SetRecoveryWaiting(writer == nullptr && std::ranges::any_of(servers_, [](const Server& server) {
                                 return server.status && server.status->role() == pb::ServerStatus::RECOVERING &&
                                        !server.status->recovery_wait_reason().empty();
                               }));

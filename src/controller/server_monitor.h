@@ -14,7 +14,7 @@
 namespace hexad::controller {
 
 // Polls the servers, for the cluster's status and for the nodes that the writer cannot reach, and tells the writer of
-// new memberships. Safety depends on neither. Used on the controller's loop only.
+// new memberships. A missing or late reply affects no safety. Used on the controller's loop only.
 class ServerMonitor {
  public:
   struct Server {

@@ -25,6 +25,8 @@ constexpr uint64_t kWalFileDivisor = 16;
 // These bound the number of WAL files, which are all open, if the reserve is tiny.
 constexpr uint64_t kMinWalFileSizeLimit = uint64_t{2} << 20;
 constexpr uint64_t kMaxWalFileCount = 256;
+// Twice the undistributed redo and the largest commit together, with default settings.
+constexpr int64_t kAmpleRedoSpaceBytes = int64_t{8} << 30;
 
 // The free space at which `use` stops. From the reserve down, each level is half of the previous one.
 int64_t ComputeMinFreeBytes(SpaceUse use, int64_t reserve_bytes) {
@@ -92,6 +94,14 @@ pb::SpaceLevel DiskSpaceMonitor::ComputeLevel(int64_t added_disk_bytes, int64_t 
   // The margin keeps the level from alternating.
   const int64_t margin_bytes = level_ == pb::SPACE_SUFFICIENT ? 0 : reserve_bytes_ / kMarginDivisor;
   return available_bytes_ - reserve_bytes_ - margin_bytes < needed_bytes ? pb::SPACE_LOW : pb::SPACE_SUFFICIENT;
+}
+
+std::optional<uint64_t> DiskSpaceMonitor::GetRedoSpaceBytes() const {
+  int64_t byte_count = GetUsableBytes(SpaceUse::kAppend);
+  // A data node needs the space twice: for its WAL, and for the pages.
+  if (!options_.is_log_node)
+    byte_count = std::min(byte_count, (GetUsableBytes(SpaceUse::kPageWrite) - backlog_bytes_) / 2);
+  return byte_count < kAmpleRedoSpaceBytes ? std::optional<uint64_t>(std::max<int64_t>(byte_count, 0)) : std::nullopt;
 }
 
 uint64_t DiskSpaceMonitor::GetReclaimingWalBytes() const { return GetReserveBytes() / kWalFileDivisor; }

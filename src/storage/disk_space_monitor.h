@@ -45,6 +45,8 @@ class DiskSpaceMonitor {
   // The level after the disk's use and the backlog have grown by these amounts, which may be negative.
   [[nodiscard]] pb::SpaceLevel ComputeLevel(int64_t added_disk_bytes, int64_t added_backlog_bytes) const;
   [[nodiscard]] uint64_t GetReserveBytes() const { return reserve_bytes_; }
+  // The redo that the node can take before it is exhausted. Nothing if that is more than any writer has pending.
+  [[nodiscard]] std::optional<uint64_t> GetRedoSpaceBytes() const;
   // True within twice the reserve, where the node gives up speed to keep its WAL and its dead images small.
   [[nodiscard]] bool IsReclaiming() const { return is_reclaiming_; }
   // The free space that the backlog leaves beyond that. It is negative while the node is reclaiming.

@@ -153,6 +153,13 @@ class Volume {
   // ResourceExhausted. Costs what CheckWriteAvailability does.
   virtual absl::Status CheckSpace() { return absl::OkStatus(); }
 
+  // Call just before an Append. Returns ResourceExhausted if `transaction` would exhaust the disks: those of the log
+  // nodes, or with `adds_data` those of any segment. Never suspends, and costs an atomic load unless the disks are
+  // nearly full.
+  virtual absl::Status CheckCommitSize(const RedoTransaction& /*transaction*/, bool /*adds_data*/) {
+    return absl::OkStatus();
+  }
+
   // Call before every Append, with no latch held. Suspends while too much redo lacks a quorum. Returns Unavailable,
   // naming the cause, while writes are refused; the caller must then not append.
   virtual absl::Status AdmitWrite(TimePoint deadline) = 0;

@@ -221,7 +221,8 @@ Lsn Committer::Commit(const CallContext& caller, const CommitPlan& plan) {
 std::optional<AttemptFailure> Committer::RunAttempt(AtomicWrite& write, const CommitPlan& plan, Lsn& commit_lsn) {
   try {
     plan.describe_changes(write);
-    commit_lsn = write.Publish();
+    commit_lsn = write.Publish(
+        [&](const RedoTransaction& redo) { ThrowIfRefused(volume_.CheckCommitSize(redo, plan.may_grow_volume)); });
     return std::nullopt;
   } catch (AttemptFailure& failure) {
     write.Abandon();

@@ -72,7 +72,7 @@ void AtomicWrite::FreeLatchedPage(Frame& frame) {
   frame.usage.store(0, std::memory_order_relaxed);
 }
 
-Lsn AtomicWrite::Publish() {
+Lsn AtomicWrite::Publish(absl::FunctionRef<void(const RedoTransaction&)> check_redo) {
   if (!new_pages_.empty() || !freed_pages_.empty()) {
     LatchNewPages();
     UpdateBitmaps();
@@ -85,6 +85,7 @@ Lsn AtomicWrite::Publish() {
   HEXAD_CHECK(latched_frames_.size() == record_frames_.size() + freed_frames_.size());
   if (record_frames_.empty()) return {};
 
+  check_redo(redo_);
   const size_t frame_operation_bytes = redo_.GetOperations().size();
   if (!freed_pages_.empty()) DiscardFreedPages();
   const Lsn first_lsn = volume_.Append(redo_);

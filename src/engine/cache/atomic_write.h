@@ -70,8 +70,9 @@ class AtomicWrite {
   // Marks the commit as one that changes the catalog or the set of trees.
   void MarkSchemaChange() { is_schema_change_ = true; }
 
-  // Returns the last LSN, or Lsn() if there are no records. Cannot fail after it has appended.
-  Lsn Publish();
+  // Returns the last LSN, or Lsn() if there are no records. Calls `check_redo`, which may throw, and cannot fail after
+  // that.
+  Lsn Publish(absl::FunctionRef<void(const RedoTransaction&)> check_redo);
   void Abandon();
 
  private:

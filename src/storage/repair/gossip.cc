@@ -331,7 +331,9 @@ bool Gossip::RunRound(SegmentCopy& copy) {
   if (!is_current() || copy.chain.GetScl() < GetHighestScl(responsive_peers)) return false;
   // This only decides when a learner is worth promoting. Step 4 of the membership change makes that safe (I10).
   const bool has_all_chunks = copy.chain.GetScl() >= GetHighestScl(peers);
-  if (rule.IsReadQuorum(SelectCompletePeers(has_all_chunks ? peers : responsive_peers))) {
+  const MemberSet complete_peers = SelectCompletePeers(has_all_chunks ? peers : responsive_peers);
+  // Of the log segment's nine voters, a write quorum need not be a read quorum.
+  if (rule.IsReadQuorum(complete_peers) || (copy.segment == kLogSegment && rule.IsWriteQuorum(complete_peers))) {
     if (IsBugInjected("verify_by_peers")) copy.state.MarkVerified();
     copy.state.FinishFilling();
     store_.NotifyChange();

@@ -130,13 +130,11 @@ class CopyVerifier {
   }
 
   absl::Status CheckFiles(const Node& node) {
-    // A node of release 0.2.0 checks no files. It takes this for a request beyond the last page of one of its copies.
     pb::DigestPagesRequest request;
-    request.set_first_page_index(kEndOfSegment);
     request.mutable_file_check_position();
     request.set_run_id(run_id_);
-    while (SelectAnyFullVoter(node, *request.mutable_version())) {
-      const auto is_needed = [&] { return IsFullVoter(request.version().segment(), request.version().copy_id()); };
+    const auto is_needed = [&] { return HasVoter(node); };
+    while (is_needed()) {
       const auto reply = CallNode(node, request, is_needed);
       HEXAD_RETURN_IF_ERROR(status_);
       if (reply.ok()) {
@@ -150,18 +148,14 @@ class CopyVerifier {
     return absl::OkStatus();
   }
 
-  // Names a full voter on `node` in `version`, preferably the same as before. Returns false if the node has none.
-  bool SelectAnyFullVoter(const Node& node, pb::SegmentVersion& version) const {
-    if (IsFullVoter(version.segment(), version.copy_id())) return true;
-    for (const RoutePointer& route : state_.topology.ListRoutes()) {
-      for (const size_t member : ListFullVoters(*route)) {
-        if (route->nodes[member] != &node) continue;
-        version.set_segment(route->segment);
-        version.set_copy_id(route->rule.GetMembers()[member].id());
-        return true;
-      }
-    }
-    return false;
+  // Of any kind: only the WALs of log nodes and log-only voters may hold the newest commits.
+  [[nodiscard]] bool HasVoter(const Node& node) const {
+    std::vector<RoutePointer> routes = state_.topology.ListRoutes();
+    if (RoutePointer log_route = state_.topology.GetLogRoute()) routes.push_back(std::move(log_route));
+    return std::ranges::any_of(routes, [&node](const RoutePointer& route) {
+      return (route->rule.GetVoters() &
+              route->rule.SelectMembers([&](size_t index) { return route->nodes[index] == &node; })) != 0;
+    });
   }
 
   absl::Status CompareSegment(SegmentId segment) {

@@ -29,6 +29,8 @@ struct NodeHealth {
   // As in HeldSpaceLevels.
   pb::SpaceLevel projected_space_level = pb::SPACE_SUFFICIENT;
   pb::SpaceLevel released_space_level = pb::SPACE_SUFFICIENT;
+  // As in AppendReply.
+  uint64_t redo_space_bytes = UINT64_MAX;
 };
 
 // A node's chunks of this size do not wait for its turn.
@@ -97,7 +99,8 @@ class AppendStream {
   // These are thread-safe.
   [[nodiscard]] EventLoop& GetLoop() const { return loop_; }
   [[nodiscard]] NodeHealth GetHealth() const {
-    return {silent_since_, incarnation_, held_percent_, space_level_, projected_space_level_, released_space_level_};
+    return {silent_since_,          incarnation_,          held_percent_,    space_level_,
+            projected_space_level_, released_space_level_, redo_space_bytes_};
   }
   [[nodiscard]] bool IsPinRequested() const { return requests_pin_; }
   // When the owner last finished handling a reply.
@@ -192,6 +195,7 @@ class AppendStream {
   std::atomic<pb::SpaceLevel> space_level_ = pb::SPACE_SUFFICIENT;
   std::atomic<pb::SpaceLevel> projected_space_level_ = pb::SPACE_SUFFICIENT;
   std::atomic<pb::SpaceLevel> released_space_level_ = pb::SPACE_SUFFICIENT;
+  std::atomic<uint64_t> redo_space_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> sent_frame_count_ = 0;
 };

@@ -43,10 +43,30 @@ struct SpaceShortage {
 pb::SpaceLevel EvaluateSpace(const QuorumRule& rule, MemberSet answering, SpaceShortage shortage) {
   const auto [low, exhausted] = shortage;
   if (exhausted != 0 && !IsCommitQuorum(rule, answering & ~exhausted)) return pb::SPACE_EXHAUSTED;
+  // A log copy that has fallen behind needs no space to catch up.
+  if (rule.GetFullCopies() == 0)
+    return low == 0 || rule.IsWriteQuorum(answering & ~low) ? pb::SPACE_SUFFICIENT : pb::SPACE_LOW;
   const MemberSet low_full_copies = low & rule.GetFullCopies();
   const bool has_space = low_full_copies == 0 || (std::has_single_bit(low_full_copies) &&
                                                   rule.IsWriteQuorum(answering & ~low & rule.GetFullCopies()));
   return has_space ? pb::SPACE_SUFFICIENT : pb::SPACE_LOW;
+}
+
+// The most redo, up to `max_bytes`, that a commit quorum of `members` has space for. `max_bytes` if they hold no
+// quorum.
+uint64_t FindQuorumSpace(const Route& route, MemberSet members, std::span<const NodeHealth> health,
+                         uint64_t max_bytes) {
+  const auto get_space = [&](size_t index) { return health[route.nodes[index]->index].redo_space_bytes; };
+  const auto has_quorum = [&](uint64_t byte_count) {
+    return IsCommitQuorum(
+        route.rule, members & route.rule.SelectMembers([&](size_t index) { return get_space(index) >= byte_count; }));
+  };
+  if (has_quorum(max_bytes) || !has_quorum(0)) return max_bytes;
+  uint64_t space_bytes = 0;
+  for (size_t index = 0; index < route.nodes.size(); ++index) {
+    if (get_space(index) > space_bytes && has_quorum(get_space(index))) space_bytes = get_space(index);
+  }
+  return space_bytes;
 }
 
 // `down_sites`, and the sites that are failing or returning and in which no voter of `route` answers.
@@ -208,6 +228,9 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
         if (exists && node_health.silent_since > extended_silence_start) stalled |= member;
       }
     }
+    uint64_t& space_bytes =
+        route->segment == kLogSegment ? availability.log_space_bytes : availability.data_space_bytes;
+    space_bytes = FindQuorumSpace(*route, answering | stalled, health, space_bytes);
     projected_level = std::max(projected_level, EvaluateSpace(rule, answering, projected_shortage));
     released_level = std::max(released_level, EvaluateSpace(rule, answering, released_shortage));
     if (!CanAcceptWrites(rule, answering, stalled, down_sites) &&
@@ -219,6 +242,7 @@ Availability EvaluateAvailability(std::span<const RoutePointer> routes, std::spa
       availability.is_isolated |= !rule.IsReadQuorum(answering);
     } else if (const pb::SpaceLevel level = EvaluateSpace(rule, answering, shortage); level != pb::SPACE_SUFFICIENT) {
       availability.space_level = std::max(availability.space_level, level);
+      availability.is_log_exhausted |= route->segment == kLogSegment && level == pb::SPACE_EXHAUSTED;
       for (MemberSet low = shortage.low; low != 0; low &= low - 1) {
         const Node* node = route->nodes[std::countr_zero(low)];
         full_nodes[node->index] = node;

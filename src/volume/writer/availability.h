@@ -31,6 +31,11 @@ struct Availability {
   pb::SpaceLevel space_level = pb::SPACE_SUFFICIENT;
   // The nodes that cause it.
   std::vector<std::string> full_nodes;
+  // SPACE_EXHAUSTED applies to the log segment.
+  bool is_log_exhausted = false;
+  // The redo that a write quorum of every data segment has disk space for, and of the log segment.
+  uint64_t data_space_bytes = UINT64_MAX;
+  uint64_t log_space_bytes = UINT64_MAX;
   // The redo that snapshots hold causes a refusal for lack of disk space, or soon will.
   bool needs_held_space = false;
 

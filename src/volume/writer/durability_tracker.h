@@ -102,6 +102,7 @@ class DurabilityTracker {
   // Returns the chunks of the batch that ends at `end` which lack a write quorum. ListMissingChunks omits its other
   // chunks from now on, as it does those of a taken batch.
   std::vector<ChunkRange> NarrowBatch(Lsn end);
+  [[nodiscard]] Lsn GetPgcl(SegmentId segment) const { return segments_[GetIndex(segment)].pgcl; }
   // The SCL that counts for the copy on `node`, or Lsn().
   [[nodiscard]] Lsn GetAcknowledgedLsn(SegmentId segment, const Node& node) const;
 

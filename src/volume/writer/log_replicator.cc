@@ -86,6 +86,15 @@ void LogReplicator::ReleaseBatches(Lsn lsn) {
   }
 }
 
+pb::LogSegmentPosition LogReplicator::GetLogPosition() const {
+  pb::LogSegmentPosition position;
+  position.set_volume_epoch(context_.volume_epoch.epoch());
+  const std::scoped_lock lock(mutex_);
+  position.set_membership_epoch(route_->membership_epoch);
+  position.set_pgcl(tracker_.GetPgcl(kLogSegment).GetValue());
+  return position;
+}
+
 std::vector<const Node*> LogReplicator::ListPrimaries() const {
   std::vector<const Node*> nodes;
   const std::scoped_lock lock(mutex_);

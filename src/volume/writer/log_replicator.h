@@ -24,6 +24,7 @@ class LogReplicator final : public ChunkReplicator {
   size_t SendBatch(const BatchPointer& batch) override;
   // Lets the primaries distribute the batches up to `lsn`. Each has a write quorum, and the data replicator has it.
   void ReleaseBatches(Lsn lsn);
+  [[nodiscard]] pb::LogSegmentPosition GetLogPosition() const;
   [[nodiscard]] std::vector<const Node*> ListPrimaries() const;
   // The voters from which a replica may get the log. None while its rate is low.
   [[nodiscard]] std::vector<const Node*> ListPrefetchSources() const;

@@ -215,7 +215,7 @@ Availability LogWriter::MonitorNodes(Duration period) {
     }
   }
   if (distributor_ != nullptr) data_.SetSiteDown(availability.is_site_down);
-  admission_.UpdateAvailability(availability);
+  admission_.UpdateAvailability(availability, complete_lsn_.load() > state_.commit_lsn.GetLsn());
   return availability;
 }
 
@@ -229,6 +229,7 @@ void LogWriter::FillStatus(pb::ServerStatus& status) {
   status.set_transaction_count(buffer_.GetTransactionCount());
   status.set_record_count(GetLastLsn().GetCounter());
   status.set_distributed_lsn(GetDistributedLsn().GetValue());
+  if (log_ != nullptr) *status.mutable_log_position() = log_->GetLogPosition();
   admission_.FillStatus(status);
   pacer_.FillStatus(status);
   for (const ChunkReplicator* replicator : replicators_) replicator->FillStatus(status);

@@ -15,11 +15,11 @@ void AddUnderLock(std::atomic<Integer>& counter, uint64_t amount) {
   counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
 }
 
+}  // namespace
+
 size_t CountRecordBytes(const RedoTransaction& transaction) {
   return transaction.GetOperations().size() + transaction.GetEntries().size() * kRecordOverheadBytes;
 }
-
-}  // namespace
 
 const RedoTransaction& GetEmptyCommit() {
   static const RedoTransaction empty_commit = [] {

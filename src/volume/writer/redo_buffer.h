@@ -12,6 +12,8 @@ namespace hexad::volume {
 
 // A transaction that changes no engine page.
 const RedoTransaction& GetEmptyCommit();
+// The unit of RedoBuffer::GetAppendedBytes.
+size_t CountRecordBytes(const RedoTransaction& transaction);
 
 // Assigns LSNs to transactions from many threads, and seals them into batches for one consumer.
 //

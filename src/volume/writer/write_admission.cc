@@ -28,6 +28,7 @@ WriteAdmission::WriteAdmission(const VolumeOptions& options, const RedoBuffer& b
   if (uses_log_segment)
     backlogs_.push_back({ClampBytes(options.max_undistributed_bytes), options.max_undistributed_age});
   if (IsBugInjected("tight_limits_on_vdl")) backlogs_.back() = backlogs_.front();
+  configured_backlog_bytes_ = max_backlog_bytes_ = backlogs_.back().max_appended_bytes;
   UpdateByteLimit();
 }
 
@@ -47,6 +48,27 @@ absl::Status WriteAdmission::CheckSpace() {
   if (availability_.space_level == pb::SPACE_SUFFICIENT) return absl::OkStatus();
   RecordProbe("volume.growth_refused");
   return absl::ResourceExhaustedError(availability_.DescribeSpaceShortage());
+}
+
+absl::Status WriteAdmission::CheckCommitSize(const RedoTransaction& transaction, bool adds_data) {
+  const uint64_t byte_count = CountRecordBytes(transaction);
+  if (byte_count <= max_unchecked_commit_bytes_.load(std::memory_order_relaxed)) [[likely]] {
+    return absl::OkStatus();
+  }
+  const std::scoped_lock lock(mutex_);
+  const auto refuse = [byte_count](std::string_view nodes, uint64_t space_bytes) {
+    RecordProbe("volume.commit_exceeds_space");
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "the commit has {} bytes of redo, but the {} nodes have disk space for only {}; commit less at a "
+                     "time, or free space on them",
+                     byte_count, nodes, space_bytes);
+  };
+  // The log nodes trim no part of an unfinished transaction, so it could never finish.
+  if (byte_count > availability_.log_space_bytes) return refuse("log", availability_.log_space_bytes);
+  const uint64_t backlog_bytes = std::max<int64_t>(
+      ClampBytes(buffer_.GetAppendedBytes()) - (backlogs_.back().max_appended_bytes - max_backlog_bytes_), 0);
+  const uint64_t space_bytes = availability_.data_space_bytes - std::min(backlog_bytes, availability_.data_space_bytes);
+  return adds_data && byte_count > space_bytes ? refuse("storage", space_bytes) : absl::OkStatus();
 }
 
 absl::Status WriteAdmission::CheckWriteAvailability() {
@@ -110,6 +132,19 @@ void WriteAdmission::UpdateByteLimit() {
   max_appended_bytes_ = std::ranges::min_element(backlogs_, {}, &Backlog::max_appended_bytes)->max_appended_bytes;
 }
 
+// Nodes that are behind must still be able to take all that has been admitted, and then a commit that frees space.
+void WriteAdmission::LimitBacklogToDiskSpace(uint64_t data_space_bytes) {
+  const int64_t max_bytes = std::min(configured_backlog_bytes_, ClampBytes(data_space_bytes / 2));
+  if (max_bytes == max_backlog_bytes_) return;
+  backlogs_.back().max_appended_bytes += max_bytes - std::exchange(max_backlog_bytes_, max_bytes);
+  UpdateByteLimit();
+  if (IsOverByteLimit()) {
+    is_fast_admission_enabled_ = false;
+  } else {
+    admission_changed_.NotifyAll();
+  }
+}
+
 bool WriteAdmission::HasOldBacklog(TimePoint now) const {
   return std::ranges::any_of(backlogs_, [now](const Backlog& backlog) { return backlog.IsTooOld(now); });
 }
@@ -129,14 +164,16 @@ bool WriteAdmission::DetectDistributionStall(TimePoint now) {
   return HasStalled(kDistributed, distribution_limit_time_, now);
 }
 
-void WriteAdmission::UpdateAvailability(Availability& availability) {
+void WriteAdmission::UpdateAvailability(Availability& availability, bool has_unfinished_transaction) {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
-  // Full disks explain a stall, and another writer would not end it.
+  LimitBacklogToDiskSpace(availability.data_space_bytes);
+  max_unchecked_commit_bytes_ = std::min(availability.data_space_bytes / 4, availability.log_space_bytes);
+  // Full disks explain a stall, and another writer would not end it, unless its cut frees the log of a large commit.
   const bool is_exhausted = availability.space_level == pb::SPACE_EXHAUSTED;
   const std::deque<PendingBatch>& unreadable = backlogs_[kReadable].batches;
-  availability.is_stalled =
-      !unreadable.empty() && HasStalled(kReadable, unreadable.front().append_time, now) && !is_exhausted;
+  availability.is_stalled = !unreadable.empty() && HasStalled(kReadable, unreadable.front().append_time, now) &&
+                            (!is_exhausted || (availability.is_log_exhausted && has_unfinished_transaction));
   availability.is_distribution_stalled = DetectDistributionStall(now) && !is_exhausted;
   const bool has_space = availability.space_level == pb::SPACE_SUFFICIENT;
   if (availability.space_level != availability_.space_level) {

@@ -29,6 +29,7 @@ class WriteAdmission {
   // As in Volume.
   absl::Status CheckWriteAvailability();
   absl::Status CheckSpace();
+  absl::Status CheckCommitSize(const RedoTransaction& transaction, bool adds_data);
   absl::Status AdmitWrite(TimePoint deadline);
   // Call after each append to the buffer.
   void HandleAppend() {
@@ -43,7 +44,8 @@ class WriteAdmission {
   void CompleteBatches(Stage stage, Lsn lsn);
 
   // Sets the stall flags of `availability`, and adopts the result. Call it several times a second.
-  void UpdateAvailability(Availability& availability);
+  // `has_unfinished_transaction`: a part of a transaction has its quorums, and the rest has not.
+  void UpdateAvailability(Availability& availability, bool has_unfinished_transaction = false);
   [[nodiscard]] bool NeedsHeldSpace() const;
   void FillStatus(pb::ServerStatus& status) const;
 
@@ -74,6 +76,7 @@ class WriteAdmission {
   [[nodiscard]] bool HasStalled(Stage stage, TimePoint wait_start_time, TimePoint now) const;
   bool DetectDistributionStall(TimePoint now);
   void UpdateByteLimit();
+  void LimitBacklogToDiskSpace(uint64_t data_space_bytes);
 
   const VolumeOptions& options_;
   const RedoBuffer& buffer_;
@@ -82,12 +85,17 @@ class WriteAdmission {
   alignas(64) std::atomic<bool> is_fast_admission_enabled_ = false;
   std::atomic<bool> is_refusing_ = false;
   std::atomic<bool> is_refusing_growth_ = false;
+  // A commit up to this size fits beside the largest backlog.
+  std::atomic<uint64_t> max_unchecked_commit_bytes_ = UINT64_MAX;
   // The least of the backlogs'.
   alignas(64) std::atomic<int64_t> max_appended_bytes_ = 0;
 
   alignas(64) mutable std::mutex mutex_;
   // Indexed by Stage.
   std::vector<Backlog> backlogs_;
+  // The byte limit of the last backlog: as configured, and as the disks allow now.
+  int64_t configured_backlog_bytes_ = 0;
+  int64_t max_backlog_bytes_ = 0;
   // Since when the backlog of kDistributed has exceeded a limit, or kNoDeadline.
   TimePoint distribution_limit_time_ = kNoDeadline;
   ConditionVariable admission_changed_;

@@ -4,7 +4,6 @@
 Usage: stalled_log_learner_blocks_rebuild.py BINARY [control]     (needs root)
 The control drops no packets.
 """
-# xfail: known issue
 import subprocess
 import harness
 from link_faults import GROUP_ID, LinkFaultCluster

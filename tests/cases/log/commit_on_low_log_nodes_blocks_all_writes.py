@@ -4,7 +4,6 @@
 Usage: commit_on_low_log_nodes_blocks_all_writes.py BINARY [control]     (needs root, for tmpfs mounts)
 The reserve is 100 MiB, and the commit has 40 MiB. In the control, the data nodes are low instead.
 """
-# xfail: known issue
 import shutil
 import time
 

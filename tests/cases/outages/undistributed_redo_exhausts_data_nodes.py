@@ -4,7 +4,6 @@
 Usage: undistributed_redo_exhausts_data_nodes.py BINARY [control]     (needs root, for tmpfs mounts)
 Each commit has 0.5 MiB, and the reserve is 64 MiB. The control has the same load without the stall.
 """
-# xfail: known issue
 import os
 import shutil
 import threading
@@ -20,6 +19,7 @@ ROWS_PER_COMMIT = 256
 ROW_BYTES = 1900
 CLIENT_COUNT = 4
 STALL_MEBIBYTES = 56
+MIN_STALL_MEBIBYTES = 8
 MAX_STALL_SECONDS = 18
 TIMEOUT_SECONDS = 45
 # The longer silence_timeout lets a busy test machine reach max_undurable_redo within one stall.
@@ -63,8 +63,9 @@ def find_fault(is_control):
         for client in clients:
             client.start()
         if not is_control:
-            require_condition(f"{STALL_MEBIBYTES} MiB of commits in the stall",
-                              lambda: sum(commit_sizes) >> 20 >= STALL_MEBIBYTES, MAX_STALL_SECONDS)
+            # A writer that knows the nodes' space admits less, so the stall then lasts for MAX_STALL_SECONDS.
+            wait_until(lambda: sum(commit_sizes) >> 20 >= STALL_MEBIBYTES, MAX_STALL_SECONDS)
+            require_condition("commits in the stall", lambda: sum(commit_sizes) >> 20 >= MIN_STALL_MEBIBYTES, 0)
             cluster.run_local("resume", *data_nodes)
         for client in clients:
             client.join()

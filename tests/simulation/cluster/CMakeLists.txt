@@ -48,6 +48,7 @@ hexad_add_test(simulated_cluster_test
           frame_schedule_test.cc
           log_path_test.cc
           log_quorum_test.cc
+          log_space_test.cc
           log_recovery_test.cc
           retained_log_test.cc
           outage_pause_test.cc

@@ -243,6 +243,39 @@ TEST_P(LogMembershipTest, AcknowledgementsWaitUntilTheWriterHasReadTheChange) {
   });
 }
 
+TEST_P(LogMembershipTest, WriterStandsInForTheReadQuorum) {
+  RunTest([&] {
+    const Machines site_a = ListVoterNodes("a");
+    const Machines site_b = ListVoterNodes("b");
+    const Machines holders = {site_a[0], site_a[1], site_b[0], site_b[1]};
+    const Machines others = ListLogNodesExcept(holders);
+    Scenario::CutPower(others);
+    for (Machine* node : others) node->GetDisk().Wipe();
+    SetDistributionBlocked(ListDataNodes(), true);
+    CommitMarker('b');
+    const Lsn commit_lsn = Lsn::FromValue(FetchFirstCopy(*holders.front()).scl());
+    Scenario::StartStoppedMachines(others);
+    scenario_.AddPolledServer(writer_->GetMachine());
+    Scenario::StartStoppedMachines(scenario_.GetControllers());
+    const auto count_holders = [&] {
+      const pb::Membership membership = *scenario_.ReadVolume().log_membership;
+      return std::ranges::count_if(membership.voters(), [&](const pb::Copy& voter) {
+        const pb::CopyStatus copy = FetchFirstCopy(scenario_.GetMachine(voter.node()));
+        return copy.copy_id() == voter.id() && copy.scl() >= commit_lsn.GetValue();
+      });
+    };
+    ASSERT_TRUE(WaitUntil([&] { return count_holders() == 9; }, 20s));
+    EXPECT_GT(GetProbeCount("controller.target_from_writer"), 0);
+
+    // Only the new voters have the commit then.
+    writer_->GetMachine().CutPower();
+    Scenario::CutPower({site_a[0], site_a[1], site_b[0]});
+    SetDistributionBlocked(ListDataNodes(), false);
+    ASSERT_TRUE(RestartWriter());
+    ExpectMarker('b');
+  });
+}
+
 TEST_P(LogMembershipTest, ChangeEndsOnlyOnceTheNewVotersHaveAWriteQuorum) {
   RunTest([&] {
     const Machines site_a = ListVoterNodes("a");

@@ -37,6 +37,9 @@ class ObservedVolume : public volume::Volume {
   }
   absl::Status CheckWriteAvailability() override { return target_.CheckWriteAvailability(); }
   absl::Status CheckSpace() override { return target_.CheckSpace(); }
+  absl::Status CheckCommitSize(const RedoTransaction& transaction, bool adds_data) override {
+    return target_.CheckCommitSize(transaction, adds_data);
+  }
   absl::Status AdmitWrite(TimePoint deadline) override { return target_.AdmitWrite(deadline); }
   absl::Status ConfirmLeadership(TimePoint deadline) override { return target_.ConfirmLeadership(deadline); }
   [[nodiscard]] uint32_t GetSegmentCount() const override { return target_.GetSegmentCount(); }

@@ -34,6 +34,10 @@ class SimulatedCluster {
   Simulator& GetSimulator() { return simulator_; }
   Workload& GetWorkload() { return workload_; }
   ShadowLog& GetShadowLog() { return shadow_log_; }
+  // Controllers that start later poll `server`.
+  void AddPolledServer(const Machine& server) {
+    configuration_.controller.servers.push_back({server.name, server.site, GetAddress(server)});
+  }
   [[nodiscard]] const ClusterConfiguration& GetConfiguration() const { return configuration_; }
   // Never suspends or fails.
   metadata::ClusterStore& GetStore() { return store_; }
