@@ -302,16 +302,25 @@ std::string& ClientChannel::GetRowOutput() {
   return GetStatementOutput(*row_statement_);
 }
 
+void ClientChannel::AppendRow(std::span<const sql::Value> row, std::string& output) {
+  const std::span<const sql::ResultColumn> columns = row_statement_->GetResultColumns();
+  HEXAD_CHECK(row.size() == columns.size(), "{} values for {} columns", row.size(), columns.size());
+  const sql::ValueContext context = session_->GetValueContext(/*is_speculative=*/false);
+  MessageWriter writer(BackendMessage::kDataRow, output);
+  writer.AddInteger<uint16_t>(row.size());
+  for (size_t i = 0; i < row.size(); ++i) {
+    writer.AddValue(columns[i].type.id, SelectFormat(row_formats_, i), row[i], context);
+  }
+}
+
 void ClientChannel::SendRow(std::span<const sql::Value> row) {
-  {
-    const std::span<const sql::ResultColumn> columns = row_statement_->GetResultColumns();
-    HEXAD_CHECK(row.size() == columns.size(), "{} values for {} columns", row.size(), columns.size());
-    const sql::ValueContext context = session_->GetValueContext(/*is_speculative=*/false);
-    MessageWriter writer(BackendMessage::kDataRow, GetRowOutput());
-    writer.AddInteger<uint16_t>(row.size());
-    for (size_t i = 0; i < row.size(); ++i) {
-      writer.AddValue(columns[i].type.id, SelectFormat(row_formats_, i), row[i], context);
-    }
+  if (can_row_encoding_suspend_) {
+    // While this fiber is suspended, another one may send the output, so that must hold only whole messages.
+    std::string message;
+    AppendRow(row, message);
+    GetRowOutput() += message;
+  } else {
+    AppendRow(row, GetRowOutput());
   }
   ApplyBackpressure();
 }

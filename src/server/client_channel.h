@@ -133,6 +133,9 @@ class ClientChannel final : public sql::Client {
   void SetRowLayout(const sql::PreparedStatement& statement, std::span<const sql::Format> formats) {
     row_statement_ = &statement;
     row_formats_ = formats;
+    can_row_encoding_suspend_ = std::ranges::any_of(statement.GetResultColumns(), [](const sql::ResultColumn& column) {
+      return sql::NeedsResolver(column.type.id);
+    });
   }
 
   void SendRow(std::span<const sql::Value> row) override;
@@ -164,6 +167,7 @@ class ClientChannel final : public sql::Client {
   void HoldFor(const engine::OutputBarrier& barrier);
   // Returns the buffer for a row of `row_statement_`.
   std::string& GetRowOutput();
+  void AppendRow(std::span<const sql::Value> row, std::string& output);
   void ClearPendingStatement();
   [[nodiscard]] bool IsFlushDue() const {
     const size_t unsent_bytes = output_.GetUnsentBytes();
@@ -218,6 +222,8 @@ class ClientChannel final : public sql::Client {
 
   const sql::PreparedStatement* row_statement_ = nullptr;
   std::span<const sql::Format> row_formats_;
+  // The text of an enum label or an object name comes from the catalog.
+  bool can_row_encoding_suspend_ = false;
 };
 
 }  // namespace hexad::server

@@ -31,6 +31,16 @@ SELECT id, (SELECT price + n FROM generate_series(1, 1) n), rank() OVER (ORDER B
 SELECT * FROM prices p, LATERAL (SELECT p.code || n FROM generate_series(1, 2) n) x WHERE p.id = 1
 WITH shares AS (SELECT id, 10 / quantity AS share FROM ledger) SELECT share FROM shares JOIN (VALUES (1)) v (id) USING (id)
 UPDATE ledger SET amount = price * 2 FROM prices WHERE prices.id = ledger.id AND ledger.quantity > 0 RETURNING price, ledger.amount
+SELECT price FROM prices WHERE price > 0 AND id = (SELECT 1)
+SELECT * FROM (SELECT 4 / sum(quantity) AS share, id FROM ledger GROUP BY id UNION ALL SELECT 1, 1) x WHERE id = (SELECT 1)
+SELECT * FROM (SELECT sum(4 / quantity) OVER (PARTITION BY quantity), quantity, id FROM ledger) x WHERE quantity > 0 AND id > 1
+SELECT * FROM (SELECT count(*) OVER (PARTITION BY quantity), count(*) OVER () AS total, quantity FROM ledger) x WHERE quantity > 0
+SELECT * FROM (SELECT quantity + 0 AS divisor, sum(4 / sum(quantity)) OVER (PARTITION BY quantity + 0) AS total FROM ledger GROUP BY 1) x WHERE divisor > 0 AND total > 0
+SELECT * FROM (SELECT DISTINCT ON (quantity) 4 / quantity AS share, quantity, id FROM ledger ORDER BY quantity, id) x WHERE quantity > 0 AND id > 1
+SELECT * FROM (SELECT 4 / quantity AS share, quantity, unnest(tags || '{z}') AS tag FROM ledger) x WHERE quantity > 0 AND tag > 'a'
+SELECT CASE WHEN quantity > 0 THEN share END FROM ledger, LATERAL (SELECT 4 / quantity AS share) x
+SELECT * FROM (SELECT (SELECT 4 / quantity) AS share, id FROM ledger) x JOIN (VALUES (1), (3)) v (id) USING (id)
+SELECT * FROM (WITH w AS MATERIALIZED (SELECT 4 AS n) SELECT (SELECT n + id FROM w) AS total FROM ledger) x WHERE total > 5
 DROP VIEW prices
 SELECT CASE (SELECT nextval('numbers')) WHEN 3 THEN 'c' WHEN 2 THEN 'b' WHEN 1 THEN 'a' END, nextval('numbers')
 SELECT id, CASE (SELECT nextval('numbers') WHERE id > 0) % 3 WHEN 0 THEN 'a' WHEN 1 THEN 'b' WHEN 2 THEN 'c' END FROM generate_series(1, 4) id
@@ -39,6 +49,8 @@ SELECT ((SELECT nextval('numbers')), 1) < (99, 2), currval('numbers') IN (currva
 SELECT count(*) FROM (SELECT (SELECT nextval('numbers') WHERE id > 0), (SELECT nextval('numbers')) FROM ledger) x
 SELECT (SELECT nextval('numbers') WHERE id > 0) FROM ledger ORDER BY 1 FOR UPDATE
 SELECT min(id), max(id) FROM ledger WHERE (SELECT nextval('numbers')) > 0
+SELECT count(*) FROM (SELECT 1 UNION SELECT 2) x LEFT JOIN ledger ON (SELECT nextval('numbers') WHERE id > 0) > 0
+SELECT (WITH w AS (SELECT nextval('numbers') AS number WHERE n > 0) SELECT number FROM w) FROM unnest(ARRAY[1, 1, 1]) n
 SELECT nextval('numbers')
 SELECT DISTINCT ON (code) code, unnest(tags) FROM ledger ORDER BY code, id -- ordered
 SELECT DISTINCT ON (code) code, unnest(tags) FROM ledger ORDER BY code, id DESC -- ordered
@@ -55,6 +67,12 @@ SELECT NULL + generate_series(1, 3)
 SELECT NULL + generate_series(1, 3), generate_series(1, 2), id FROM ledger
 SELECT generate_series(1, 3) + NULL, generate_series(1, 3)
 SELECT NULL || unnest(tags) FROM ledger
+SELECT CASE WHEN true THEN 1 ELSE generate_series(1, 3) END
+SELECT coalesce(1, generate_series(1, 3))
+SELECT false AND generate_series(1, 3) > 1
+SELECT NOT generate_series(1, 3) > 1
+SELECT generate_series(1, 3) > 1 IS TRUE
+SELECT CASE WHEN generate_series(1, 3) > 1 THEN 1 END
 SELECT EXISTS (SELECT 1 / 0, nextval('numbers') FROM ledger GROUP BY 10 / quantity ORDER BY 1 LIMIT 5), nextval('numbers')
 SELECT id FROM ledger a WHERE NOT EXISTS (SELECT DISTINCT ON (1 / quantity) a.code::int FROM ledger b WHERE b.id > a.id)
 SELECT EXISTS (SELECT count(*) FROM ledger WHERE false), EXISTS (SELECT unnest(tags) FROM ledger WHERE id = 2), EXISTS (SELECT 1 LIMIT 0), EXISTS (SELECT 1 FROM ledger WHERE false GROUP BY ())

@@ -9,7 +9,9 @@ namespace hexad::sql {
 bool FreeSlotWatcher::HaveChanged(const Node& node, Execution& execution) {
   if (is_valid_ && node.free_slots.IsEmpty()) return false;
   const std::string_view values = execution.EncodeSlots(node.free_slots.GetSlots());
-  if (std::exchange(is_valid_, true) && values == values_) return false;
+  const int64_t operand_version = execution.GetOperandVersion(node.free_slots.GetSlots());
+  const bool has_same_version = std::exchange(operand_version_, operand_version) == operand_version;
+  if (std::exchange(is_valid_, true) && has_same_version && values == values_) return false;
   if (values.size() > charged_bytes_) {
     execution.memory.AddBytes(values.size() - charged_bytes_);
     charged_bytes_ = values.size();
@@ -49,6 +51,10 @@ Value Execution::EvaluateSubquery(const Expression& expression, std::span<const 
   const SubqueryPlan& plan = program.subqueries[expression.detail];
   for (size_t index = 0; index < expression.operands.size(); ++index) {
     SetSlot(plan.subquery->operand_slots[index], EvaluateExpression(expression.operands[index], row, context));
+  }
+  if (plan.is_volatile) {
+    operand_versions_.resize(slots.size());
+    for (const Slot slot : plan.subquery->operand_slots) operand_versions_[slot] = GenerateVersion();
   }
   std::unique_ptr<SubqueryEvaluator>& evaluator = subqueries_[expression.detail];
   if (evaluator == nullptr) evaluator = std::make_unique<SubqueryEvaluator>(plan, *this);
@@ -92,6 +98,13 @@ void Execution::DecodeSlots(std::span<const Slot> slot_list, std::string_view by
     ReadRowColumn(program.slot_types[slot], bytes, slots[slot]);
     if (may_have_large_value) ChargeSlot(slot);
   }
+}
+
+int64_t Execution::GetOperandVersion(std::span<const Slot> slot_list) const {
+  if (operand_versions_.empty()) return 0;
+  int64_t version = 0;
+  for (const Slot slot : slot_list) version = std::max(version, operand_versions_[slot]);
+  return version;
 }
 
 CteState& Execution::GetCte(size_t index) {

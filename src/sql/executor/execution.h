@@ -25,6 +25,7 @@ class FreeSlotWatcher {
  private:
   bool is_valid_ = false;
   std::string values_;
+  int64_t operand_version_ = 0;
   size_t charged_bytes_ = 0;
 };
 
@@ -84,6 +85,8 @@ class Execution final : public QueryState {
   void DecodeSlots(std::span<const Slot> slot_list, std::string_view bytes);
   // A value for a version slot that no earlier call has returned.
   int64_t GenerateVersion() { return ++last_version_; }
+  // Changes whenever one of the slots becomes the operand of a subquery with side effects, even with the same value.
+  [[nodiscard]] int64_t GetOperandVersion(std::span<const Slot> slot_list) const;
   CteState& GetCte(size_t index);
 
   // Roughly the bytes that the work memory is not charged for.
@@ -105,6 +108,8 @@ class Execution final : public QueryState {
   std::string encoded_bytes_;
   KeyBuffer key_{memory};
   int64_t last_version_ = 0;
+  // By slot. Empty until a subquery with side effects is evaluated.
+  std::vector<int64_t> operand_versions_;
   // The system views of one statement show one version of the catalog.
   std::shared_ptr<const Catalog> listed_catalog_;
   std::vector<std::unique_ptr<CteState>> ctes_;

@@ -27,6 +27,18 @@ void MarkIdentityDefault(Expression& expression) {
   for (Expression& operand : expression.operands) MarkIdentityDefault(operand);
 }
 
+// A set-returning call runs before the expression that contains it, which therefore cannot skip it.
+void RejectSetFunctions(const Expression& expression, const Scope& scope, const char* sql_state,
+                        std::string_view construct) {
+  if (scope.query == nullptr || scope.query->set_functions.empty()) return;
+  VisitNodes(expression, [&](const Expression& node) {
+    const auto is_call = [&node](const SetFunction& function) { return function.slots.Contains(node.detail); };
+    if (node.kind == kComputedColumn && std::ranges::any_of(scope.query->set_functions, is_call)) {
+      throw Error(sql_state, "set-returning functions are not allowed in {}", construct);
+    }
+  });
+}
+
 std::optional<int64_t> ParseInteger(std::string_view text) {
   int64_t integer = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
@@ -190,6 +202,7 @@ SortKey Binder::MakeSortKey(Expression expression, const ast::SortBy& item) {
 std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::string_view clause) {
   if (node == nullptr) return std::nullopt;
   Expression condition = CoerceArgument(BindExpression(*node), TypeId::kBoolean, clause);
+  RejectSetFunctions(condition, *scope_, sql_state::kDatatypeMismatch, clause);
   if (clause == "WHERE") PostponeVolatileConditions(condition);
   return condition;
 }
@@ -421,6 +434,7 @@ Expression Binder::BindCase(const ast::Case& expression) {
   std::vector<Expression*> results = {&operands.back()};
   for (size_t index = 1; index < operands.size(); index += 2) results.push_back(&operands[index]);
   result.type = UnifyTypes(results, "CASE");
+  RejectSetFunctions(result, *scope_, sql_state::kFeatureNotSupported, "CASE");
   return result;
 }
 
@@ -428,6 +442,7 @@ Expression Binder::BindCoalesce(ast::List arguments) {
   Expression result = MakeExpression(kCoalesce, {});
   result.operands = BindList(arguments);
   result.type = UnifyTypes(result.operands, "COALESCE");
+  RejectSetFunctions(result, *scope_, sql_state::kFeatureNotSupported, "COALESCE");
   return result;
 }
 

@@ -40,9 +40,33 @@ void AddConjunct(Expression condition, std::optional<Expression>& filter) {
   filter->operands.push_back(std::move(condition));
 }
 
+// A subquery without operands runs once, so the copies of such a condition cost no more than the original.
+bool HasSubqueryWithOperands(const Expression& expression) {
+  return (expression.kind == kSubquery && !expression.operands.empty()) ||
+         std::ranges::any_of(expression.operands, HasSubqueryWithOperands);
+}
+
+// Whether removing rows by the value of an output, before the windows, the set-returning functions and DISTINCT ON,
+// changes no other row.
+bool CanFilterEarly(size_t output_index, const Query& query) {
+  const Expression& output = query.outputs[output_index];
+  bool reads_later_result = false;
+  VisitNodes(output, [&](const Expression& node) {
+    reads_later_result |= node.kind == kComputedColumn && std::ranges::count(query.group_key_slots, node.detail) == 0;
+  });
+  const auto is_partition_key = [&output](const WindowCall& window) {
+    return std::ranges::any_of(window.partition_keys,
+                               [&](const Expression& key) { return AreExpressionsEqual(key, output); });
+  };
+  return !reads_later_result && !ContainsKind(output, kSubquery) &&
+         std::ranges::all_of(query.windows, is_partition_key) &&
+         (!query.has_distinct_on || std::ranges::count(query.distinct_outputs, output_index) > 0);
+}
+
 void PushIntoQuery(const Expression& condition, SlotRange slots, Query& query, size_t& node_budget) {
-  if (query.limit || query.offset || query.has_distinct_on || !query.windows.empty() || !query.set_functions.empty() ||
-      query.write)
+  const auto can_filter_early = [&](Slot slot) { return CanFilterEarly(slot - slots.first, query); };
+  if (query.limit || query.offset || query.write ||
+      !std::ranges::all_of(ListColumnSlots(condition).GetSlots(), can_filter_early))
     return;
   std::optional<Expression> copy = SubstituteDefinitions(condition, [&](const Expression& node) {
     return node.kind == kColumn ? &query.outputs[node.detail - slots.first] : nullptr;
@@ -54,8 +78,7 @@ void PushIntoQuery(const Expression& condition, SlotRange slots, Query& query, s
 }  // namespace
 
 bool CanSubstitute(const Expression& definition) {
-  return CountNodes(definition) <= kMaxSubstitutedNodes + 1 && !CallsVolatileFunction(definition) &&
-         !ContainsKind(definition, kSubquery);
+  return CountNodes(definition) <= kMaxSubstitutedNodes + 1 && !HasSideEffects(definition);
 }
 
 std::optional<Expression> SubstituteDefinitions(
@@ -187,7 +210,7 @@ void InferEqualities(std::vector<Expression>& conditions) {
 }
 
 void PushDownCondition(const Expression& condition, Source& source, size_t& node_budget) {
-  if (source.blocks_pushdown || ContainsKind(condition, kSubquery)) return;
+  if (source.blocks_pushdown || HasSubqueryWithOperands(condition)) return;
   // A long list is not copied for each operand of a long UNION.
   if (source.queries.size() > 1 && CountNodes(condition) > kMaxSubstitutedNodes) return;
   for (const std::unique_ptr<Query>& query : source.queries)
@@ -204,10 +227,13 @@ void MoveHavingConditionsToFilter(Query& query) {
   std::vector<Expression> conditions;
   AppendConjuncts(std::exchange(query.having, std::nullopt), conditions);
   for (Expression& condition : conditions) {
-    const bool needs_group =
-        ContainsKind(condition, kAggregate) || ContainsKind(condition, kSubquery) || CallsVolatileFunction(condition);
+    const bool needs_group = ContainsKind(condition, kAggregate) || CallsVolatileFunction(condition);
     std::optional<Expression> copy = needs_group ? std::nullopt : SubstituteDefinitions(condition, find_group_key);
-    copy ? AddConjunct(std::move(*copy), query.filter) : AddConjunct(std::move(condition), query.having);
+    if (copy && !HasSubqueryWithOperands(*copy)) {
+      AddConjunct(std::move(*copy), query.filter);
+    } else {
+      AddConjunct(std::move(condition), query.having);
+    }
   }
 }
 

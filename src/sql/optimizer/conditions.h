@@ -28,7 +28,7 @@ JoinKeys FindJoinKeys(std::vector<Expression> conditions, const SlotSet& slots, 
 // For a = b and a = 5, appends b = 5.
 void InferEqualities(std::vector<Expression>& conditions);
 
-// Whether a copy of `definition` may replace a reference to it: it is small, and has no side effect or subquery.
+// Whether a copy of `definition` may replace a reference to it: it is small, and has no side effect.
 bool CanSubstitute(const Expression& definition);
 // Replaces each node for which `find_definition` returns an expression. Returns std::nullopt unless CanSubstitute
 // allows them all, and the result is neither too large nor too deep.

@@ -346,13 +346,12 @@ class JoinPlanner {
     JoinKeys keys = FindJoinKeys(CopyConditions(dependent_list), unit.slots, /*needs_bare_columns=*/false);
     if (keys.build.empty() && direct.row_limit_slot) return {MakeScan(std::move(direct)), is_ordered};
     // Without keys, scanning the table again costs no more than the stored rows do, up to a constant factor.
-    const bool is_optional = keys.build.empty() && unit.IsStoredTable();
-    // A first pass would evaluate the local conditions twice for each row, and the probe keys for each row.
-    const bool can_repeat_conditions = std::ranges::all_of(
-        list, [this](size_t index) { return CanEvaluateRepeatedly(conditions_[index].expression); });
-    NodePointer first_pass = unit.IsStoredTable() && (can_repeat_conditions || is_optional)
-                                 ? MakeScan(DescribeScan(unit, list, false))
-                                 : nullptr;
+    // But a scan beside them evaluates the conditions for the same rows again.
+    const bool can_scan_again = unit.IsStoredTable() && std::ranges::all_of(list, [this](size_t index) {
+                                  return CanEvaluateRepeatedly(conditions_[index].expression);
+                                });
+    const bool is_optional = keys.build.empty() && can_scan_again;
+    NodePointer first_pass = can_scan_again ? MakeScan(DescribeScan(unit, list, false)) : nullptr;
     return {MakeHashLookup(MakeScan(DescribeScan(unit, local_list, false)), std::move(keys), std::move(first_pass),
                            is_optional)};
   }

@@ -17,7 +17,10 @@ bool IsPlainQuery(const Query& query) {
          query.distinct_outputs.empty() && query.order.empty() && !query.locks_rows && !query.offset && !query.limit;
 }
 
-bool CanHoistOutput(const Expression& output) { return !output.operands.empty() && CanSubstitute(output); }
+// A subquery may read a CTE that exists only within `query`.
+bool CanHoistOutput(const Expression& output, const Query& query) {
+  return !output.operands.empty() && CanSubstitute(output) && (query.ctes.empty() || !ContainsKind(output, kSubquery));
+}
 
 // Visits the sources that are no joins. A nullable one is on a side that an outer join fills with NULLs.
 void VisitLeafSources(std::span<Source> sources, bool is_nullable, absl::FunctionRef<void(Source&, bool)> visit) {
@@ -52,13 +55,13 @@ std::map<size_t, Expression> ExportInputs(Query& query, bool is_nullable, std::s
   std::map<Slot, int32_t> input_indexes;
   std::map<size_t, Expression> definitions;
   for (size_t index = 0; index < output_count; ++index) {
-    if (!CanHoistOutput(query.outputs[index])) continue;
+    if (!CanHoistOutput(query.outputs[index], query)) continue;
     Expression& definition = definitions[index] = query.outputs[index];
     ReplaceNodes(definition, [&](Expression& node) {
-      if (node.kind != kColumn) return;
+      if (node.kind != kColumn && node.kind != kOuterColumn) return;
       const auto [input, is_new] = input_indexes.try_emplace(node.detail);
-      if (is_new) input->second = add_output(MakeExpression(kColumn, {slot_types[node.detail]}, node.detail));
-      node.detail = input->second;
+      if (is_new) input->second = add_output(MakeExpression(node.kind, {slot_types[node.detail]}, node.detail));
+      node = MakeExpression(kColumn, node.type, input->second);
     });
     if (!is_nullable) continue;
     const Type type = definition.type;
@@ -82,11 +85,13 @@ void Optimizer::HoistOutputs(Query& query) {
     if (source.kind == Source::Kind::kQuery) HoistOutputs(*source.queries[0]);
   });
   VisitLeafSources(query.sources, false, [&](Source& source, bool is_nullable) {
-    if (source.kind != Source::Kind::kQuery || !source.lateral_slots.empty() || !IsPlainQuery(*source.queries[0]) ||
-        std::ranges::none_of(source.queries[0]->outputs, CanHoistOutput) ||
-        std::ranges::any_of(lateral_slots, [&source](Slot slot) { return source.slots.Contains(slot); })) {
+    if (source.kind != Source::Kind::kQuery) return;
+    const Query& subquery = *source.queries[0];
+    const auto can_hoist = [&subquery](const Expression& output) { return CanHoistOutput(output, subquery); };
+    const auto is_own_slot = [&source](Slot slot) { return source.slots.Contains(slot); };
+    if (!IsPlainQuery(subquery) || std::ranges::none_of(subquery.outputs, can_hoist) ||
+        std::ranges::any_of(lateral_slots, is_own_slot))
       return;
-    }
     HoistSourceOutputs(source, is_nullable, query);
   });
 }
@@ -114,16 +119,21 @@ void Optimizer::HoistSourceOutputs(Source& source, bool is_nullable, Query& read
     });
     return reads_hoisted_output;
   };
-  const auto rewrite_expression = [&](Expression& expression) {
-    if (!update_slots(expression)) return;
-    std::optional<Expression> copy = SubstituteDefinitions(expression, find_definition);
+  const auto substitute_outputs = [&](Expression& expression, bool is_condition) {
+    // The CASE or a subquery would keep a condition from using an index or a hash table.
+    if (!update_slots(expression) || (is_condition && is_nullable)) return;
+    std::optional<Expression> copy = SubstituteDefinitions(expression, [&](const Expression& node) {
+      const Expression* const definition = find_definition(node);
+      return definition != nullptr && is_condition && ContainsKind(*definition, kSubquery) ? nullptr : definition;
+    });
     if (copy && TryChargeNodes(*copy, copied_node_budget_)) expression = std::move(*copy);
   };
-  // The CASE would keep a condition from using an index, and from reducing the outer join.
+  const auto rewrite_expression = [&](Expression& expression) {
+    substitute_outputs(expression, /*is_condition=*/false);
+  };
   const auto rewrite_conditions = [&](std::optional<Expression>& filter) {
     if (!filter) return;
-    for (Expression* condition : ListConjuncts(*filter))
-      is_nullable ? void(update_slots(*condition)) : rewrite_expression(*condition);
+    for (Expression* condition : ListConjuncts(*filter)) substitute_outputs(*condition, /*is_condition=*/true);
   };
   VisitJoinConditions(reader.sources, rewrite_conditions);
   rewrite_conditions(reader.filter);
