@@ -12,5 +12,6 @@ validates, executes and finishes. A commit with unprocessed changes fails with X
 closes the portals that hold a snapshot.
 
 **Test.** `tests/cases/transactions/writing_cte_portal_skips_foreign_keys.py`, and `test_sql_portals.py` against PostgreSQL.
+`test_sql_execution_paths.py` sends random writes by every path.
 
 **Cost.** None expected; not timed.

@@ -64,6 +64,83 @@ def test_indexes_stay_consistent_under_concurrent_writes(cluster):
         check_indexes(client)
 
 
+REFERENCE_SCHEMA = """
+CREATE TABLE owners (id int PRIMARY KEY, value int);
+CREATE TABLE notes (id int PRIMARY KEY, value int, owner int REFERENCES owners ON DELETE CASCADE ON UPDATE CASCADE,
+                    reader int REFERENCES owners ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED);
+CREATE INDEX ON notes (value); CREATE INDEX ON notes (owner)
+"""
+REFERENCE_TEMPLATES = [
+    *["INSERT INTO owners VALUES ({}, {}) ON CONFLICT DO NOTHING"] * 2,
+    *["INSERT INTO notes SELECT {}, {}, id, id FROM owners WHERE id = {} ON CONFLICT DO NOTHING"] * 3,
+    "UPDATE notes SET value = {} WHERE id = {}",
+    "UPDATE notes SET id = {} WHERE value = {}",
+    "UPDATE notes SET reader = (SELECT id FROM owners WHERE id = {}) WHERE id = {}",
+    "UPDATE owners SET id = {} WHERE id = {}",
+    "DELETE FROM owners WHERE id = {}",
+    "SELECT id FROM owners WHERE id IN ({}, {}) FOR UPDATE",
+]
+ORPHANS = """SELECT * FROM notes WHERE owner NOT IN (SELECT id FROM owners)
+    OR reader IS NOT NULL AND reader NOT IN (SELECT id FROM owners)"""
+
+
+def check_note_indexes(client):
+    """Requires one snapshot for all reads. The LIMIT keeps each scan on its index."""
+    by_id, by_value, by_owner = (
+        sorted(client.execute_checked(f"SELECT * FROM notes WHERE {column} >= 0 LIMIT 1000"), key=repr)
+        for column in ("id", "value", "owner"))
+    assert by_id == by_value == by_owner
+
+
+def run_referencing_transactions(dsn, seed):
+    """Returns the number of commits."""
+    generator = random.Random(seed)
+    commit_count = 0
+    with SqlClient(dsn) as client:
+        for _ in range(TRANSACTIONS_PER_CLIENT):
+            isolation = generator.choice(["READ COMMITTED", "REPEATABLE READ"])
+            assert client.execute_checked(f"BEGIN ISOLATION LEVEL {isolation}; {ORPHANS}") == []
+            response = client.execute_query("; ".join(template.format(*generator.choices(range(KEY_COUNT), k=3))
+                                                      for template in generator.choices(REFERENCE_TEMPLATES, k=3)))
+            assert response.sql_state in EXPECTED_ERRORS | {"23503"}, response.message
+            if response.sql_state is None and isolation == "REPEATABLE READ":
+                check_note_indexes(client)
+            commit_count += client.execute_query("COMMIT").command_tag == "COMMIT"
+    return commit_count
+
+
+def test_referential_actions_keep_indexes_and_references_consistent(cluster):
+    with SqlClient(cluster.dsn) as client:
+        client.execute_checked(REFERENCE_SCHEMA)
+        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
+            assert min(pool.map(run_referencing_transactions, [cluster.dsn] * CLIENT_COUNT, range(CLIENT_COUNT))) > 0
+        check_note_indexes(client)
+        assert client.execute_checked(ORPHANS) == []
+
+
+def count_references_under_lock(dsn, seed):
+    """No transaction waits for a second account, so none may deadlock, in whichever order it takes row and key."""
+    generator = random.Random(seed)
+    reference = "INSERT INTO payments VALUES (1)"
+    update = "UPDATE payees SET total = total + 1 WHERE id = 1"
+    count = "SELECT count(*) FROM payments"
+    with SqlClient(dsn) as client:
+        for _ in range(ENTRIES_PER_CLIENT):
+            client.execute_checked(f"BEGIN; {generator.choice([reference, update])}")
+            client.execute_checked(f"{generator.choice([reference, update])}; COMMIT")
+            first_count = client.execute_checked(f"BEGIN; SELECT 1 FROM payees WHERE id = 1 FOR UPDATE; {count}")
+            assert client.execute_checked(count) == first_count
+            client.execute_checked(f"{reference}; COMMIT")
+
+
+def test_for_update_excludes_references_without_deadlocks(cluster):
+    with SqlClient(cluster.dsn) as client:
+        client.execute_checked("CREATE TABLE payees (id int PRIMARY KEY, total int); INSERT INTO payees VALUES (1, 0)")
+        client.execute_checked("CREATE TABLE payments (payee int REFERENCES payees)")
+        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
+            list(pool.map(count_references_under_lock, [cluster.dsn] * CLIENT_COUNT, range(CLIENT_COUNT)))
+
+
 def append_numbered_entries(dsn):
     """Each entry is numbered by counting the earlier ones, under the lock of a row that is never changed."""
     with SqlClient(dsn) as client:

@@ -27,10 +27,12 @@ READ_ALL = "SELECT * FROM items ORDER BY id"
 # Index scans visit rows in Hexad's order. The schedule resolves deadlocks, so that both servers have one victim.
 REFERENCE_SETTINGS = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET deadlock_timeout = '1h'"
 # Under READ COMMITTED, a statement with one primary key is PostgreSQL's statement, begun once the row is unlocked.
+# It matches nothing if the row was deleted meanwhile.
 REFERENCE_FUNCTION = """
 CREATE OR REPLACE FUNCTION wait_until_unlocked(row_id int) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN PERFORM FROM items WHERE id = row_id FOR UPDATE; RAISE 'release the lock';
-EXCEPTION WHEN raise_exception THEN END $$
+DECLARE has_row boolean;
+BEGIN PERFORM FROM items WHERE id = row_id FOR UPDATE; has_row := FOUND; RAISE 'release the lock';
+EXCEPTION WHEN raise_exception THEN PERFORM set_config('schedule.has_row', has_row::text, true); END $$
 """
 # The second waiter for a row is shown as waiting for the first.
 REFERENCE_WAITS = """
@@ -181,13 +183,18 @@ class Schedule:
             for other_session in self.sessions:
                 other_session.has_missed_id_change = True
         self.has_extra_wait, self.locked_keys = False, self.fetch_locked_keys() if statement.new_keys else set()
-        prefix = f"SELECT wait_until_unlocked({statement.single_id}); " if self.skips_snapshot(statement) else ""
         self.hexad.send_statement(index, statement.text)
-        self.reference.send_statement(index, prefix + statement.text)
+        self.reference.send_statement(index, self.format_reference_text(statement))
         while self.resolve_outcome():
             pass
         if statement.text == "COMMIT":
             self.compare_committed_rows()
+
+    def format_reference_text(self, statement):
+        if not self.skips_snapshot(statement):
+            return statement.text
+        text = statement.text.replace(" WHERE ", " WHERE current_setting('schedule.has_row')::boolean AND ")
+        return f"SELECT wait_until_unlocked({statement.single_id}); {text}"
 
     def skips_snapshot(self, statement):
         return self.isolation == READ_COMMITTED and self.schema.has_primary_key and statement.single_id is not None
@@ -264,7 +271,9 @@ class Schedule:
         if get_sql_state(actual) == "40001" and get_sql_state(expected) != "40001":
             if self.isolation == READ_COMMITTED:
                 is_permitted = self.schema.has_primary_key and session.has_missed_id_change
-                return (index, "changed primary key") if is_permitted and not self.skips_snapshot(statement) else None
+                if self.skips_snapshot(statement):
+                    is_permitted &= ("id", statement.single_id) in self.fetch_committed_keys()
+                return (index, "changed primary key") if is_permitted else None
             erased_keys = session.snapshot_keys - self.fetch_committed_keys()
             return (index, "reused key") if self.list_unique_keys(statement) & erased_keys else None
 

@@ -3,7 +3,6 @@
 
 Usage: validate_foreign_key_misses_moved_row.py BINARY [control]. The control updates another column of that row.
 """
-# xfail: known issue
 import time
 
 from cases.sql.harness import Fault, encode_query, run_case
