@@ -2,7 +2,7 @@ find_package(CURL 7.88 REQUIRED)
 
 # The format, which the fuzzers link alone.
 hexad_add_library(backup
-  SOURCES catalog.cc format/backup_key.cc format/sealed_object.cc format/sorted_run.cc
+  SOURCES catalog.cc restorable_ranges.cc format/backup_key.cc format/sealed_object.cc format/sorted_run.cc
   PROTOS archive.proto
   LIBRARIES hexad_metadata absl::strings absl::time OpenSSL::Crypto PkgConfig::LZ4)
 
@@ -20,6 +20,8 @@ hexad_add_library(backup_service
     archiver/log_merger.cc
     archiver/log_spool.cc
     archiver/snapshot_scheduler.cc
+    archiver/store_monitor.cc
+    archiver/user_history.cc
     restore/archive_verifier.cc
     restore/restore_coordinator.cc
     restore/restore_target.cc

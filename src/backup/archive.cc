@@ -1,6 +1,7 @@
 #include "backup/archive.h"
 
 #include <algorithm>
+#include <set>
 
 #include "backup/format/object_names.h"
 #include "runtime/check.h"
@@ -54,12 +55,25 @@ absl::Status Archive::Refresh() {
   const absl::Status checkpoint_status = LoadNewerCheckpoint();
   if (!absl::IsDataLoss(checkpoint_status)) HEXAD_RETURN_IF_ERROR(checkpoint_status);
   HEXAD_ASSIGN_OR_RETURN(const auto log_objects, ListNumberedObjects(store_, kLogDirectory));
-  const uint64_t newest_number = log_objects.empty() ? 0 : log_objects.back().first;
+  if (!log_objects.empty()) RequireLogNumber(log_objects.back().first);
+  const uint64_t newest_number = newest_log_number_;
   HEXAD_RETURN_IF_ERROR(ReadNewEntries());
   if (catalog_.log_number() >= newest_number) return absl::OkStatus();
   HEXAD_RETURN_IF_ERROR(checkpoint_status);
   return MakeError(absl::StatusCode::kDataLoss, "the backup object {}{} is missing", store_.GetDirectory(),
                    FormatLogName(catalog_.log_number() + 1));
+}
+
+absl::Status Archive::Reload() {
+  RequireLogNumber(catalog_.log_number());
+  Archive reloaded(store_);
+  reloaded.RequireLogNumber(newest_log_number_);
+  absl::Status status = reloaded.Refresh();
+  if (!status.ok() && !absl::IsDataLoss(status)) return status;
+  catalog_ = std::move(reloaded.catalog_);
+  last_entry_ = std::move(reloaded.last_entry_);
+  newest_log_number_ = reloaded.newest_log_number_;
+  return status;
 }
 
 absl::Status Archive::ReadNewEntries() {
@@ -94,12 +108,70 @@ absl::Status Archive::AppendEntry(ObjectContents contents) {
   return MakeError(absl::StatusCode::kAborted, "{} has written {}", last_entry_.archiver(), name);
 }
 
+absl::Status Archive::ReplaceCatalog(pb::Catalog catalog, uint64_t log_id) {
+  catalog.set_log_number(std::max(newest_log_number_, catalog_.log_number()) + 1);
+  catalog.set_log_id(log_id);
+  ObjectContents contents;
+  contents.header.set_id(log_id);
+  *contents.header.mutable_catalog() = catalog;
+  const std::string name = FormatLogName(catalog.log_number());
+  if (const absl::Status status = store_.WriteObject(name, std::move(contents)); !status.ok()) {
+    if (!absl::IsAlreadyExists(status)) return status;
+    HEXAD_ASSIGN_OR_RETURN(const SealedObject existing, store_.OpenObject(name));
+    if (existing.GetHeader().id() != log_id) {
+      return MakeError(absl::StatusCode::kAborted, "another archiver has written {}", name);
+    }
+  }
+  // Without it, a reader may not get past the log objects that precede the new one.
+  HEXAD_RETURN_IF_ERROR(WriteCheckpoint(store_, catalog));
+  catalog_ = std::move(catalog);
+  last_entry_.Clear();
+  return absl::OkStatus();
+}
+
 absl::Status Archive::WriteCheckpoint(const ArchiveStore& store, const pb::Catalog& catalog) {
   ObjectContents contents;
   *contents.header.mutable_catalog() = catalog;
   const absl::Status status =
       store.WriteObject(FormatCatalogName(catalog.log_number(), catalog.log_id()), std::move(contents));
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+pb::BackupHead CreateBackupHead(const std::string& store_url, const Archive& archive) {
+  pb::BackupHead head;
+  head.set_store_url(store_url);
+  head.set_archive_directory(archive.GetStore().GetDirectory());
+  head.set_log_number(archive.GetCatalog().log_number());
+  return head;
+}
+
+bool IsHeadOfArchive(const pb::BackupHead& head, const std::string& store_url, const ArchiveStore& store) {
+  return head.store_url() == store_url && head.archive_directory() == store.GetDirectory();
+}
+
+// A file server's listing may be stale, so a read confirms each absence.
+absl::StatusOr<std::map<uint64_t, absl::Status>> FindMissingRuns(const ArchiveStore& store,
+                                                                 const pb::Catalog& catalog) {
+  std::set<std::string> names;
+  for (const std::string directory : {kLogDirectory, kRunDirectory}) {
+    HEXAD_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.ListObjects(directory));
+    for (const ObjectInfo& object : objects) names.insert(directory + object.name);
+    Yield();
+  }
+  std::map<uint64_t, std::string> unlisted_names;
+  VisitRuns(catalog, [&](const pb::SortedRun& run) {
+    for (size_t index = 0; index < CountObjects(run); ++index) {
+      if (std::string name = FormatObjectName(run, index); !names.contains(name))
+        unlisted_names[run.id()] = std::move(name);
+    }
+  });
+  std::map<uint64_t, absl::Status> missing_runs;
+  auto next_name = unlisted_names.begin();
+  RunConcurrently(unlisted_names.size(), kMaxConcurrentReadCount, [&](size_t) {
+    const auto& [id, name] = *next_name++;
+    if (absl::Status status = store.OpenObject(name).status(); absl::IsNotFound(status)) missing_runs[id] = status;
+  });
+  return missing_runs;
 }
 
 absl::StatusOr<ArchiveStore> FindArchive(ObjectStore& store, const BackupKey& key, const std::string& directory) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <string>
 
 #include "backup/catalog.h"
@@ -20,13 +22,21 @@ class Archive {
   [[nodiscard]] const pb::LogEntry& GetLastEntry() const { return last_entry_; }
 
   // Brings the catalog up to date from any state, including one whose successors have been deleted. After DataLoss it
-  // is valid, and ends before the damage.
+  // is valid, and ends before the damage. DataLoss too if the store lacks a log object that is known to have existed.
   absl::Status Refresh();
+  // The same, but it does not build on the catalog, which the store may no longer match.
+  absl::Status Reload();
+  // The store has had this log object.
+  void RequireLogNumber(uint64_t log_number) { newest_log_number_ = std::max(newest_log_number_, log_number); }
   // Applies the log objects that follow the catalog, up to the first that does not exist. Usually one request.
   absl::Status ReadNewEntries();
   // Creates the next log object. Aborted if another writer has; the catalog then includes that one. After any other
   // error the object may still appear, and the next call finds it.
   absl::Status AppendEntry(ObjectContents contents);
+
+  // Creates a log object after the newest one that is known to have existed, which replaces the catalog with `catalog`,
+  // and then a checkpoint. Aborted if another writer has created it.
+  absl::Status ReplaceCatalog(pb::Catalog catalog, uint64_t log_id);
 
   // Stores `catalog`, so that readers need no earlier log object.
   static absl::Status WriteCheckpoint(const ArchiveStore& store, const pb::Catalog& catalog);
@@ -38,7 +48,16 @@ class Archive {
   const ArchiveStore store_;
   pb::Catalog catalog_;
   pb::LogEntry last_entry_;
+  uint64_t newest_log_number_ = 0;
 };
+
+// The record in etcd for the end of `archive`, which is in the store at `store_url`.
+pb::BackupHead CreateBackupHead(const std::string& store_url, const Archive& archive);
+bool IsHeadOfArchive(const pb::BackupHead& head, const std::string& store_url, const ArchiveStore& store);
+
+// For each run of `catalog` that lacks an object, the error that names it, by the run's id. A collection may have
+// deleted the runs of an outdated catalog. Suspends.
+absl::StatusOr<std::map<uint64_t, absl::Status>> FindMissingRuns(const ArchiveStore& store, const pb::Catalog& catalog);
 
 // The one backup that `key` opens at the top of `store`, or the one in `directory` if that is not empty. Suspends.
 absl::StatusOr<ArchiveStore> FindArchive(ObjectStore& store, const BackupKey& key, const std::string& directory = "");

@@ -18,6 +18,8 @@ struct LogServer {
 struct ArchiverOptions {
   std::string name;
   std::string site;
+  // Identifies the store in pb::BackupHead.
+  std::string store_url;
   std::vector<LogServer> servers;
   // Its index among the archivers. Each one takes over half a `write_period` later than the previous.
   size_t rank = 0;
@@ -54,6 +56,8 @@ struct ArchiverOptions {
   // A checkpoint is written, and unused objects are deleted, after this period or an eighth of `retention`. An object
   // stays for at least one such period after its last use.
   Duration max_collection_period = 5min;
+  // The size of the object that is deleted when the store is full.
+  size_t reserve_bytes = size_t{8} << 20;
 };
 
 }  // namespace hexad::backup

@@ -43,32 +43,34 @@ void RemovePrefix(google::protobuf::RepeatedPtrField<Element>& elements, Predica
   elements.DeleteSubrange(0, count);
 }
 
-void TrimCatalog(int64_t time_us, pb::Catalog& catalog) {
+void TrimHistory(int64_t time_us, pb::Catalog& history) {
   uint64_t replay_start = UINT64_MAX;
-  for (pb::Catalog::Segment& segment : *catalog.mutable_segments()) {
+  for (pb::Catalog::Segment& segment : *history.mutable_segments()) {
     RemovePrefix(*segment.mutable_snapshots(),
-                 [time_us](const auto&, const auto& next) { return next.usable_from().time_us() <= time_us; });
+                 [time_us](const auto&, const auto& next) { return GetRetentionTime(next.usable_from()) <= time_us; });
     for (const pb::SegmentSnapshot& snapshot : segment.snapshots()) {
       replay_start = std::min(replay_start, snapshot.complete_lsn());
     }
   }
-  RemovePrefix(*catalog.mutable_log_runs(), [&](const pb::LogRun& run, const pb::LogRun& next) {
-    return run.last().lsn() <= replay_start && next.first().time_us() <= time_us;
+  RemovePrefix(*history.mutable_log_runs(), [&](const pb::LogRun& run, const pb::LogRun& next) {
+    return run.last().lsn() <= replay_start && GetRetentionTime(next.first()) <= time_us;
   });
-  RemovePrefix(*catalog.mutable_untimed_spans(), [&](const pb::UntimedSpan& span, const auto&) {
-    return span.after().lsn() <= catalog.log_runs(0).begin_lsn();
-  });
-  RemovePrefix(*catalog.mutable_user_sets(),
-               [&](const auto&, const pb::UserSet& next) { return next.lsn() <= catalog.log_runs(0).begin_lsn(); });
+  const uint64_t begin_lsn = history.log_runs().empty() ? 0 : history.log_runs(0).begin_lsn();
+  for (auto* spans : {history.mutable_untimed_spans(), history.mutable_idle_spans()}) {
+    RemovePrefix(*spans, [&](const pb::LogSpan& span, const auto&) { return span.after().lsn() <= begin_lsn; });
+  }
+  RemovePrefix(*history.mutable_user_sets(),
+               [&](const auto&, const pb::UserSet& next) { return next.lsn() <= begin_lsn; });
 }
 
-// Keeps the newest log run. A segment's last snapshot makes way for an empty one that serves no target.
-void DropLostRun(uint64_t id, pb::Catalog& catalog) {
+// A segment's last snapshot makes way for an empty one that serves no target.
+void DropRunFromHistory(uint64_t id, bool keeps_newest_log_run, pb::Catalog& history) {
   const auto is_lost = [id](const pb::SortedRun& run) { return run.id() == id; };
-  auto& runs = *catalog.mutable_log_runs();
-  const auto run = std::ranges::find_if(runs.begin(), runs.end() - 1, is_lost, &pb::LogRun::run);
-  if (run != runs.end() - 1) runs.erase(run);
-  for (pb::Catalog::Segment& segment : *catalog.mutable_segments()) {
+  auto& runs = *history.mutable_log_runs();
+  const auto end = keeps_newest_log_run && !runs.empty() ? runs.end() - 1 : runs.end();
+  const auto run = std::ranges::find_if(runs.begin(), end, is_lost, &pb::LogRun::run);
+  if (run != end) runs.erase(run);
+  for (pb::Catalog::Segment& segment : *history.mutable_segments()) {
     auto& snapshots = *segment.mutable_snapshots();
     const SegmentId segment_id = snapshots[0].segment();
     snapshots.erase(
@@ -77,6 +79,22 @@ void DropLostRun(uint64_t id, pb::Catalog& catalog) {
         snapshots.end());
     if (snapshots.empty()) snapshots.Add()->set_segment(segment_id);
   }
+}
+
+void DropRun(uint64_t id, bool keeps_newest_log_run, pb::Catalog& catalog) {
+  for (pb::Catalog& history : *catalog.mutable_former_histories()) DropRunFromHistory(id, false, history);
+  DropRunFromHistory(id, keeps_newest_log_run, catalog);
+}
+
+// Its points stay restorable until they expire.
+void BeginHistory(uint64_t history_id, pb::Catalog& catalog) {
+  pb::Catalog former = std::exchange(catalog, {});
+  catalog.set_log_number(former.log_number());
+  catalog.set_history_id(history_id);
+  catalog.set_horizon_us(former.horizon_us());
+  catalog.mutable_lost_run_ids()->Swap(former.mutable_lost_run_ids());
+  catalog.mutable_former_histories()->Swap(former.mutable_former_histories());
+  *catalog.add_former_histories() = std::move(former);
 }
 
 // Does nothing if some of its runs have been dropped meanwhile.
@@ -99,6 +117,39 @@ std::string FormatTime(int64_t time_us) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
 }
 
+int64_t GetRetentionTime(const pb::LogPoint& point) {
+  // Before format version 4, `time_us` never fell.
+  return point.retention_time_us() != 0 ? point.retention_time_us() : point.time_us();
+}
+
+pb::LogPoint FindHorizon(const pb::Catalog& catalog) {
+  pb::LogPoint horizon = catalog.horizon();
+  const auto advance_horizon = [&](const pb::LogPoint& point) {
+    if (GetRetentionTime(point) > catalog.horizon_us()) return false;
+    if (point.lsn() > horizon.lsn()) horizon = point;
+    return true;
+  };
+  for (const pb::LogRun& run : catalog.log_runs()) {
+    if (run.last().lsn() <= horizon.lsn()) continue;
+    if (!std::ranges::all_of(run.inner_points(), advance_horizon) || !advance_horizon(run.last())) break;
+  }
+  return horizon;
+}
+
+std::vector<const pb::Catalog*> ListHistories(const pb::Catalog& catalog) {
+  std::vector<const pb::Catalog*> histories;
+  for (const pb::Catalog& history : catalog.former_histories()) histories.push_back(&history);
+  histories.push_back(&catalog);
+  return histories;
+}
+
+const pb::Catalog& FindHistory(const pb::Catalog& catalog, uint64_t history_id) {
+  for (const pb::Catalog* history : ListHistories(catalog)) {
+    if (history->history_id() == history_id) return *history;
+  }
+  return pb::Catalog::default_instance();
+}
+
 const pb::LogPoint& GetHead(const pb::Catalog& catalog) {
   return catalog.log_runs().empty() ? pb::LogPoint::default_instance() : catalog.log_runs().rbegin()->last();
 }
@@ -109,9 +160,14 @@ Lsn GetContiguousStart(const pb::Catalog& catalog) {
 }
 
 absl::Status ApplyLogObject(const pb::ObjectHeader& header, pb::Catalog& catalog) {
+  if (header.has_catalog() && header.catalog().log_number() == catalog.log_number() + 1) {
+    catalog = header.catalog();
+    return absl::OkStatus();
+  }
   const pb::LogEntry& entry = header.log_entry();
-  const uint64_t previous_lsn = GetHead(catalog).lsn();
-  const int segment_count = std::max(catalog.segments_size(), entry.segment_log_bytes_size());
+  const uint64_t previous_lsn = entry.begins_history() ? 0 : GetHead(catalog).lsn();
+  const int segment_count =
+      std::max(entry.begins_history() ? 0 : catalog.segments_size(), entry.segment_log_bytes_size());
   if (entry.previous_id() != catalog.log_id() || entry.log_run().begin_lsn() < previous_lsn ||
       entry.log_run().last().lsn() <= entry.log_run().begin_lsn() ||
       std::ranges::any_of(entry.snapshots(), [&](const pb::SegmentSnapshot& snapshot) {
@@ -120,10 +176,14 @@ absl::Status ApplyLogObject(const pb::ObjectHeader& header, pb::Catalog& catalog
     return MakeError(absl::StatusCode::kDataLoss, "the backup object {} belongs to another history of the volume",
                      FormatLogName(catalog.log_number() + 1));
   }
+  if (entry.begins_history()) BeginHistory(header.id(), catalog);
   catalog.set_log_number(catalog.log_number() + 1);
   catalog.set_log_id(header.id());
   *catalog.add_log_runs() = entry.log_run();
-  if (entry.has_untimed_span()) *catalog.add_untimed_spans() = entry.untimed_span();
+  catalog.set_cut_id(entry.cut_id());
+  catalog.mutable_untimed_spans()->MergeFrom(entry.untimed_spans());
+  catalog.mutable_idle_spans()->MergeFrom(entry.idle_spans());
+  *catalog.mutable_missing_run_ids() = entry.missing_run_ids();
   if (entry.has_volume()) *catalog.mutable_volume() = entry.volume();
   catalog.mutable_user_sets()->MergeFrom(entry.user_sets());
   while (catalog.segments_size() < segment_count) {
@@ -145,39 +205,64 @@ absl::Status ApplyLogObject(const pb::ObjectHeader& header, pb::Catalog& catalog
   }
   for (const pb::LogRun& merged : entry.merged_runs()) ApplyMerge(merged, catalog);
   for (const uint64_t id : entry.lost_run_ids()) DropLostRun(id, catalog);
+  for (const uint64_t id : std::exchange(*catalog.mutable_lost_run_ids(), {})) DropLostRun(id, catalog);
   if (entry.trim_time_us() != 0) TrimCatalog(std::min(entry.trim_time_us(), catalog.horizon_us()), catalog);
   catalog.set_retention_us(entry.retention_us());
-  catalog.set_horizon_us(std::max(catalog.horizon_us(), entry.horizon_us()));
+  RaiseHorizon(entry.horizon_us(), catalog);
   return absl::OkStatus();
 }
 
-std::vector<RestorableRange> ListRestorableRanges(const pb::Catalog& catalog) {
-  std::vector<RestorableRange> ranges;
-  for (const Span& span : ListSpans(catalog)) {
-    RestorableRange range{catalog.log_runs(span.begin_index).first(), catalog.log_runs(span.end_index - 1).last()};
+void RaiseHorizon(int64_t horizon_us, pb::Catalog& catalog) {
+  const auto raise_horizon = [horizon_us](pb::Catalog& history) {
+    history.set_horizon_us(std::max(history.horizon_us(), horizon_us));
+    *history.mutable_horizon() = FindHorizon(history);
+  };
+  std::ranges::for_each(*catalog.mutable_former_histories(), raise_horizon);
+  raise_horizon(catalog);
+}
+
+void TrimCatalog(int64_t time_us, pb::Catalog& catalog) {
+  auto& histories = *catalog.mutable_former_histories();
+  const auto is_expired = [time_us](const pb::Catalog& history) {
+    return GetRetentionTime(GetHead(history)) < time_us;
+  };
+  histories.erase(std::remove_if(histories.begin(), histories.end(), is_expired), histories.end());
+  for (pb::Catalog& history : histories) TrimHistory(time_us, history);
+  TrimHistory(time_us, catalog);
+}
+
+void DropLostRun(uint64_t id, pb::Catalog& catalog) { DropRun(id, /*keeps_newest_log_run=*/true, catalog); }
+
+pb::Catalog OmitMissingRuns(pb::Catalog catalog) {
+  for (const uint64_t id : catalog.missing_run_ids()) DropRun(id, /*keeps_newest_log_run=*/false, catalog);
+  for (const uint64_t id : catalog.lost_run_ids()) DropRun(id, /*keeps_newest_log_run=*/false, catalog);
+  return catalog;
+}
+
+std::vector<pb::LogSpan> ListReplayableSpans(const pb::Catalog& history) {
+  const pb::LogPoint horizon = FindHorizon(history);
+  std::vector<pb::LogSpan> replayable_spans;
+  for (const Span& span : ListSpans(history)) {
+    const pb::LogPoint* first = &history.log_runs(span.begin_index).first();
+    const pb::LogPoint& last = history.log_runs(span.end_index - 1).last();
     const auto raise_first_point = [&](const pb::Catalog::Segment& segment) {
       if (segment.created_lsn() >= span.end_lsn) return true;
       const auto snapshot = std::ranges::find_if(
           segment.snapshots(), [&](const pb::SegmentSnapshot& each) { return CanServe(each, span, span.end_lsn); });
       if (snapshot == segment.snapshots().end()) return false;
       // The empty snapshot serves every point after the segment's creation, and earlier ones need none.
-      if (snapshot->complete_lsn() != segment.created_lsn() && snapshot->usable_from().lsn() > range.first.lsn()) {
-        range.first = snapshot->usable_from();
+      if (snapshot->complete_lsn() != segment.created_lsn() && snapshot->usable_from().lsn() > first->lsn()) {
+        first = &snapshot->usable_from();
       }
       return true;
     };
-    if (!std::ranges::all_of(catalog.segments(), raise_first_point)) continue;
-    for (const pb::UntimedSpan& untimed : catalog.untimed_spans()) {
-      if (untimed.after().lsn() <= range.first.lsn() || untimed.before().lsn() >= range.last.lsn()) continue;
-      ranges.push_back({std::exchange(range.first, untimed.after()), untimed.before()});
-    }
-    ranges.push_back(std::move(range));
+    if (!std::ranges::all_of(history.segments(), raise_first_point)) continue;
+    if (horizon.lsn() > first->lsn()) first = &horizon;
+    if (last.lsn() < first->lsn() || GetRetentionTime(last) < history.horizon_us()) continue;
+    *replayable_spans.emplace_back().mutable_before() = *first;
+    *replayable_spans.back().mutable_after() = last;
   }
-  std::erase_if(ranges, [&](const RestorableRange& range) {
-    return range.last.lsn() < range.first.lsn() || range.last.time_us() < catalog.horizon_us();
-  });
-  for (RestorableRange& range : ranges) range.first.set_time_us(std::max(range.first.time_us(), catalog.horizon_us()));
-  return ranges;
+  return replayable_spans;
 }
 
 absl::StatusOr<pb::SegmentPlan> PlanSegment(const pb::Catalog& catalog, SegmentId segment_id, Lsn target) {
@@ -211,9 +296,11 @@ absl::StatusOr<pb::SegmentPlan> PlanSegment(const pb::Catalog& catalog, SegmentI
 }
 
 void VisitRuns(const pb::Catalog& catalog, absl::FunctionRef<void(const pb::SortedRun&)> visit) {
-  for (const pb::LogRun& run : catalog.log_runs()) visit(run.run());
-  for (const pb::Catalog::Segment& segment : catalog.segments()) {
-    for (const pb::SegmentSnapshot& snapshot : segment.snapshots()) std::ranges::for_each(snapshot.layers(), visit);
+  for (const pb::Catalog* history : ListHistories(catalog)) {
+    for (const pb::LogRun& run : history->log_runs()) visit(run.run());
+    for (const pb::Catalog::Segment& segment : history->segments()) {
+      for (const pb::SegmentSnapshot& snapshot : segment.snapshots()) std::ranges::for_each(snapshot.layers(), visit);
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/volume_reader.h"
+#include "protocol/lsn.h"
 
 namespace hexad::backup {
 
@@ -21,11 +22,17 @@ class ClusterView {
 
   explicit ClusterView(metadata::ClusterStore& store) : reader_(store) {}
 
-  // Suspends.
+  // Once it has the volume, it accepts no etcd without it. Suspends.
   absl::Status Refresh(TimePoint deadline);
 
   [[nodiscard]] const std::optional<pb::VolumeRecord>& GetVolume() const { return volume_; }
   [[nodiscard]] size_t GetSegmentCount() const { return memberships_.size(); }
+  // The start of the newest opened epoch. Requires the volume, as the next two do.
+  [[nodiscard]] Lsn GetOpenedLsn() const;
+  // Cut.id of the cut that opened `epoch`. Empty if there is none, or if it has been pruned.
+  [[nodiscard]] std::optional<uint64_t> FindCutId(Epoch epoch) const;
+  // True if the cuts show that this volume has not opened `epoch` with `cut_id`, and never will.
+  [[nodiscard]] bool ExcludesCut(Epoch epoch, uint64_t cut_id) const;
   // Empty for an unknown segment.
   [[nodiscard]] std::vector<Voter> ListFullVoters(SegmentId segment) const;
 

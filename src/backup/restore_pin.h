@@ -27,8 +27,8 @@ struct RestorePin {
     return fmt::format("{}{}-{}-{:016x}", kPinDirectory, target_time_us, expiry_time_us, id);
   }
 
+  // Both are retention times (archive.proto), so that no wall clock matters.
   int64_t target_time_us = 0;
-  // By the time of the backup's head, so that the restoring cluster's clock does not matter.
   int64_t expiry_time_us = 0;
 };
 

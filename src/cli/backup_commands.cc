@@ -1,6 +1,7 @@
 // `hexad backup`, and the flags of a restore.
 #include <nlohmann/json.hpp>
 
+#include "backup/restorable_ranges.h"
 #include "backup/restore/archive_verifier.h"
 #include "cli/commands.h"
 #include "config/backup_files.h"
@@ -14,6 +15,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kMaxListedProblemCount = 20;
+// The commands also work while the cluster is down.
+constexpr Duration kHeadTimeout = 2s;
 
 const BackupConfig& GetBackupConfig(const ClusterDirectory& cluster) {
   if (!cluster.GetConfig().backup) {
@@ -43,27 +46,67 @@ Json DescribeRange(const pb::LogPoint& first, const pb::LogPoint& last) {
           {"latest_lsn", last.lsn()}};
 }
 
+// Nothing in the store shows that its newest log objects are missing, but etcd does. Returns false if that is down.
+bool RequireRecordedHead(const ClusterDirectory& cluster, ClusterClient& client, backup::Archive& archive) {
+  const absl::StatusOr<pb::BackupHead> head = client.GetStore().ReadBackupHead(GetTime() + kHeadTimeout);
+  if (head.ok() && backup::IsHeadOfArchive(*head, GetBackupConfig(cluster).location.url, archive.GetStore())) {
+    archive.RequireLogNumber(head->log_number());
+  }
+  return head.ok();
+}
+
+// Returns the catalog without what depends on a missing object, and adds the first such error to `damage`.
+absl::StatusOr<pb::Catalog> ReadIntactCatalog(backup::Archive& archive, absl::Status& damage) {
+  const auto refresh_archive = [&] {
+    damage = archive.Refresh();
+    return absl::IsDataLoss(damage) ? absl::OkStatus() : damage;
+  };
+  HEXAD_RETURN_IF_ERROR(refresh_archive());
+  HEXAD_ASSIGN_OR_RETURN(const auto missing_runs, backup::FindMissingRuns(archive.GetStore(), archive.GetCatalog()));
+  // A merge or retention may have replaced them.
+  if (!missing_runs.empty()) HEXAD_RETURN_IF_ERROR(refresh_archive());
+  pb::Catalog catalog = archive.GetCatalog();
+  catalog.clear_missing_run_ids();
+  backup::VisitRuns(archive.GetCatalog(), [&](const pb::SortedRun& run) {
+    if (!missing_runs.contains(run.id())) return;
+    catalog.add_missing_run_ids(run.id());
+    damage.Update(missing_runs.at(run.id()));
+  });
+  return backup::OmitMissingRuns(std::move(catalog));
+}
+
 absl::Status AddStoreStatus(const ClusterDirectory& cluster, ClusterClient& client, Json& status) {
   HEXAD_ASSIGN_OR_RETURN(backup::ArchiveStore store, FindOwnArchive(cluster, client));
   backup::Archive archive(std::move(store));
-  absl::Status refresh_status = archive.Refresh();
-  if (!absl::IsDataLoss(refresh_status)) HEXAD_RETURN_IF_ERROR(refresh_status);
-  const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(archive.GetCatalog());
+  RequireRecordedHead(cluster, client, archive);
+  absl::Status damage;
+  HEXAD_ASSIGN_OR_RETURN(const pb::Catalog catalog, ReadIntactCatalog(archive, damage));
+  const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
   if (!ranges.empty()) status.update(DescribeRange(ranges.front().first, ranges.back().last));
-  for (const auto& [first, last] : ranges) status["ranges"].push_back(DescribeRange(first, last));
+  for (const backup::RestorableRange& range : ranges)
+    status["ranges"].push_back(DescribeRange(range.first, range.last));
+  for (const auto& [first, last] : backup::ListTimeOverlaps(ranges)) {
+    status["ambiguous_times"].push_back(
+        {{"earliest_time", backup::FormatTime(first)}, {"latest_time", backup::FormatTime(last)}});
+  }
+  for (const auto& [first, last] : backup::ListLsnOverlaps(backup::ListReplayableRanges(archive.GetCatalog()))) {
+    status["ambiguous_lsns"].push_back({{"earliest_lsn", first}, {"latest_lsn", last}});
+  }
   status["gap_count"] = std::max<size_t>(ranges.size(), 1) - 1;
   std::map<uint64_t, uint64_t> run_sizes;
   backup::VisitRuns(archive.GetCatalog(), [&](const pb::SortedRun& run) { run_sizes[run.id()] = run.size_bytes(); });
   uint64_t size_bytes = 0;
   for (const auto& [id, size] : run_sizes) size_bytes += size;
   status["size_bytes"] = size_bytes;
-  return refresh_status;
+  return damage;
 }
 
 Json FetchBackupStatus(const ClusterDirectory& cluster, ClusterClient& client) {
   Json status = {{"url", GetBackupConfig(cluster).location.url},
                  {"retention_seconds", GetBackupConfig(cluster).archiver.retention / 1s},
-                 {"ranges", Json::array()}};
+                 {"ranges", Json::array()},
+                 {"ambiguous_times", Json::array()},
+                 {"ambiguous_lsns", Json::array()}};
   for (const char* key : {"earliest_time", "earliest_lsn", "latest_time", "latest_lsn", "gap_count", "size_bytes"})
     status[key] = nullptr;
   // First, so that the times from the store are as recent as they can be.
@@ -76,7 +119,8 @@ Json FetchBackupStatus(const ClusterDirectory& cluster, ClusterClient& client) {
   if (store_status.ok()) return status;
   if (!archiver.is_enabled() && status["latest_time"].is_null()) ThrowIfError(store_status, "read the backup");
   status["problem"] = GetMessage(store_status);
-  if (status["latest_time"].is_null() && !archiver.latest_time().empty()) {
+  const bool is_store_unreachable = !absl::IsNotFound(store_status) && !absl::IsDataLoss(store_status);
+  if (is_store_unreachable && !archiver.latest_time().empty()) {
     status.update({{"earliest_time", archiver.earliest_time()},
                    {"latest_time", archiver.latest_time()},
                    {"gap_count", archiver.gap_count()}});
@@ -100,11 +144,19 @@ void PrintStatusText(const Json& status) {
               fmt::format("{} (LSN {} to {})", format_range(range), Lsn::FromValue(range["earliest_lsn"]),
                           Lsn::FromValue(range["latest_lsn"])));
   }
+  for (const Json& range : status["ambiguous_times"]) {
+    print_row("Ambiguous", format_range(range) + ", because a writer's clock was wrong. Restore by LSN");
+  }
+  for (const Json& range : status["ambiguous_lsns"]) {
+    print_row("Ambiguous", fmt::format("LSN {} to {}, because the cluster was rolled back. Restore by time",
+                                       Lsn::FromValue(range["earliest_lsn"]), Lsn::FromValue(range["latest_lsn"])));
+  }
   if (const std::string problem = status["problem"]; !problem.empty()) print_row("Problem", problem);
 }
 
 void VerifyBackup(const ClusterDirectory& cluster, ClusterClient& client) {
   backup::Archive archive(GetValueOrThrow(FindOwnArchive(cluster, client), "read the backup"));
+  const bool has_compared_head = RequireRecordedHead(cluster, client, archive);
   ProgressReporter progress;
   backup::VerificationResult result = GetValueOrThrow(
       backup::VerifyArchive(archive, std::bind_front(&ProgressReporter::Report, &progress)), "read the backup");
@@ -115,6 +167,7 @@ void VerifyBackup(const ClusterDirectory& cluster, ClusterClient& client) {
   }
   fmt::print("The backup is intact: {} objects with {}. Its latest point replays to {} pages.\n", result.object_count,
              FormatSize(result.size_bytes), result.page_count);
+  if (!has_compared_head) fmt::print("etcd does not answer, so missing objects at the backup's end cannot be found.\n");
 }
 
 }  // namespace

@@ -136,7 +136,7 @@ std::optional<pb::VolumeRecord> PlanNewVolume(const ClusterState& state, const C
     };
     if (!std::ranges::all_of(state.GetSegments(), is_filled)) return std::nullopt;
   }
-  volume.set_volume_id(environment.DrawRandom() | 1);
+  if (volume.volume_id() == 0) volume.set_volume_id(environment.DrawRandom() | 1);
   return volume;
 }
 

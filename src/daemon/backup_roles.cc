@@ -56,6 +56,7 @@ ControllerBackupRole::ControllerBackupRole(Environment& environment, metadata::C
     backup::ArchiverOptions archiver_options = config.backup->archiver;
     archiver_options.name = options.name;
     archiver_options.site = options.site;
+    archiver_options.store_url = config.backup->location.url;
     for (const controller::ServerEndpoint& server : options.servers) {
       archiver_options.servers.push_back({server.site, server.address});
     }
@@ -76,10 +77,10 @@ void ControllerBackupRole::Shutdown() {
 }
 
 void ControllerBackupRole::FillStatus(pb::ClusterStatus& status) const {
-  if (coordinator_ && !status.has_volume()) {
-    const backup::RestoreStatus progress = coordinator_->GetStatus();
+  const backup::RestoreStatus progress = coordinator_ ? coordinator_->GetStatus() : backup::RestoreStatus();
+  if (coordinator_ && (!status.has_volume() || progress.is_backup_unusable)) {
     pb::ClusterStatus::Restore& restore = *status.mutable_restore();
-    restore.set_is_running(progress.copy_count > 0);
+    restore.set_is_running(progress.copy_count > 0 || progress.is_backup_unusable);
     restore.set_filled_copy_count(progress.filled_copy_count);
     restore.set_copy_count(progress.copy_count);
     restore.set_problem(progress.problem);
@@ -95,11 +96,17 @@ void ControllerBackupRole::FillStatus(pb::ClusterStatus& status) const {
     result.set_earliest_time(backup::FormatTime(state.earliest_time_us));
     result.set_latest_time(backup::FormatTime(state.latest_time_us));
   }
-  const Duration age = std::max<Duration>(environment_.GetClock().GetWallTime() - latest_time, 0s);
+  // The writer's clock may be ahead of this one.
+  const Duration age = std::max<Duration>(environment_.GetClock().GetWallTime() - latest_time, state.stall_duration);
   result.set_age_seconds(std::chrono::duration<double>(age).count());
   result.set_gap_count(state.gap_count);
   result.set_spool_bytes(state.spool_bytes);
-  if (age > kMaxNormalAge) result.set_problem(state.problem.empty() ? "the store is slow" : state.problem);
+  if (age > kMaxNormalAge || state.is_store_damaged) {
+    const bool is_advancing = state.latest_time_us != 0 && state.stall_duration < kMaxNormalAge;
+    result.set_problem(!state.problem.empty() ? state.problem
+                       : is_advancing         ? "the store is slow, or the writer's clock is behind this controller's"
+                                              : "the store is slow");
+  }
 }
 
 }  // namespace hexad

@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "config/backup_files.h"
 #include "controller/controller.h"
 #include "daemon/access_control.h"
 #include "daemon/admin/cluster_client.h"
@@ -133,7 +134,12 @@ class Daemon {
   auto& node = daemon.CreateComponent<storage::StorageNode>(std::move(options));
   node.SetMemoryCheck(IsMemoryLow);
   AddNodeBackupRole(daemon.GetEnvironment(), daemon.GetClient().GetConfig(), directory, node);
+  const std::optional<pb::RestoreSpec> restore = ReadRestoreSpec(directory);
   const auto start = [&] {
+    if (restore) {
+      HEXAD_RETURN_IF_ERROR(
+          backup::CheckRestoreIdentity(daemon.GetClient().GetStore(), *restore, /*should_claim=*/false));
+    }
     HEXAD_RETURN_IF_ERROR(node.Start());
     StartHostMonitor(daemon.GetEnvironment(), daemon.GetClient().GetStore(), directory, process);
     return absl::OkStatus();

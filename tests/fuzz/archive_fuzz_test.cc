@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "backup/catalog.h"
 #include "backup/format/sorted_run.h"
+#include "backup/restorable_ranges.h"
 #include "fuzz/fuzzer.h"
 #include "simulation/simulator.h"
 
@@ -99,7 +99,8 @@ TEST(ArchiveFuzz, NoLogEntryYieldsAPlanWhoseSnapshotIsTooNew) {
       EXPECT_EQ(catalog.SerializeAsString(), initial_catalog.SerializeAsString());
     }
     for (const RestorableRange& range : ListRestorableRanges(catalog)) {
-      const absl::StatusOr<pb::SegmentPlan> plan = PlanSegment(catalog, 0, Lsn::FromValue(range.last.lsn()));
+      const absl::StatusOr<pb::SegmentPlan> plan =
+          PlanSegment(FindHistory(catalog, range.history_id), 0, Lsn::FromValue(range.last.lsn()));
       EXPECT_TRUE(!plan.ok() || plan->snapshot().usable_from().lsn() <= range.last.lsn());
     }
     return true;

@@ -12,7 +12,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from backups import get_backup_status, get_restore_error, get_restore_flags, get_time, wait_for_backup
-from harness import run_hexad
+from harness import run_hexad, wait_until
 
 
 def read_store(directory):
@@ -166,3 +166,24 @@ def test_bad_request_or_damaged_backup_gives_an_error_and_no_database(create_clu
 
     key_file.unlink()
     assert "backup_key is missing" in source.run_command("init", check=False).stderr
+
+
+def test_emptied_store_shows_in_every_status_and_loses_nothing_when_it_returns(create_cluster, tmp_path):
+    store = tmp_path / "store"
+    source = create_cluster(backup=f"file://{store}", replicas=0, nodes_per_site=2, proxies=0)
+    wait_for_backup(source)
+    # No write is then under way, which could land in either directory.
+    source.stop_processes("server")
+    wait_until(lambda: "BEHIND" in source.run_command("status", check=False).stdout, "the archivers are idle")
+    store.rename(tmp_path / "store.away")
+    store.mkdir()
+    source.start_processes("server")
+    source.open_connection().execute("CREATE TABLE notes (id int)")
+    wait_until(lambda: re.search(r"^Backup +no restorable point yet; BEHIND: .* is missing",
+                                 source.run_command("status", check=False).stdout, re.M), "the status names the cause")
+    status = get_backup_status(source)
+    assert status["problem"] and status["latest_time"] is None and not any(store.iterdir())
+
+    (tmp_path / "store.away").rename(store)
+    wait_for_backup(source)
+    assert "intact" in source.run_command("backup", "verify").stdout

@@ -1,9 +1,7 @@
 #include "backup/archiver/archiver.h"
 
-#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
-#include <deque>
 #include <mutex>
 
 #include "backup/archiver/gap_filler.h"
@@ -11,13 +9,15 @@
 #include "backup/archiver/log_encoder.h"
 #include "backup/archiver/log_merger.h"
 #include "backup/archiver/snapshot_scheduler.h"
+#include "backup/archiver/store_monitor.h"
+#include "backup/archiver/user_history.h"
 #include "backup/format/object_names.h"
+#include "backup/restorable_ranges.h"
+#include "protocol/cuts.h"
 #include "runtime/probe.h"
 
 namespace hexad::backup {
 namespace {
-
-using google::protobuf::util::MessageDifferencer;
 
 // How often in a write period a standby reads the store.
 constexpr int kPollsPerPeriod = 2;
@@ -48,10 +48,15 @@ struct Term {
   std::optional<std::vector<LogPiecePointer>> missing_log;
 };
 
-bool HaveSameUsers(const pb::UserSet& left, const pb::UserSet& right) {
-  return std::ranges::equal(left.users(), right.users(), [](const pb::User& one, const pb::User& other) {
-    return MessageDifferencer::Equals(one, other);
-  });
+// How the backup's newest history relates to the cluster's.
+enum class Lineage { kUnknown, kSame, kRolledBack };
+
+bool UsesMissingRun(const pb::Catalog& catalog) {
+  bool is_used = false;
+  if (catalog.missing_run_ids().empty()) return false;
+  VisitRuns(catalog,
+            [&](const pb::SortedRun& run) { is_used |= std::ranges::count(catalog.missing_run_ids(), run.id()) > 0; });
+  return is_used;
 }
 
 // Two archivers would fork the log on a store that overwrites.
@@ -86,7 +91,9 @@ class Archiver::Components {
 
   ArchiverStatus GetStatus() const {
     const std::scoped_lock lock(status_mutex_);
-    return status_;
+    ArchiverStatus status = status_;
+    if (latest_change_time_) status.stall_duration = environment_.GetClock().GetTime() - *latest_change_time_;
+    return status;
   }
 
   void Flush(TimePoint deadline) {
@@ -104,7 +111,11 @@ class Archiver::Components {
 
  private:
   [[nodiscard]] const pb::Catalog& GetCatalog() const { return archive_->GetCatalog(); }
-  [[nodiscard]] Lsn GetArchivedLsn() const { return Lsn::FromValue(GetHead(GetCatalog()).lsn()); }
+  // The history that the cluster's redo is known to continue, or an empty one.
+  [[nodiscard]] const pb::Catalog& GetHistory() const {
+    return lineage_ == Lineage::kSame ? GetCatalog() : pb::Catalog::default_instance();
+  }
+  [[nodiscard]] Lsn GetArchivedLsn() const { return Lsn::FromValue(GetHead(GetHistory()).lsn()); }
 
   [[noreturn]] void Run() {
     follower_.emplace(environment_, options_, view_, spool_);
@@ -114,13 +125,20 @@ class Archiver::Components {
     Spawn([this] { ReadMetadataForever(); });
     while (!view_.GetVolume()) Sleep(options_.write_period / 10);
     archive_.emplace(ArchiveStore(store_, key_, FormatArchiveDirectory(view_.GetVolume()->volume_id(), key_)));
+    monitor_.emplace(environment_, options_, *archive_);
     // The stream resumes at the backup's end. While the store is unreachable, it starts at the newest redo.
     FinishStep(RunStandbyStep());
+    while (lineage_ == Lineage::kUnknown && metadata_status_.ok()) {
+      Sleep(options_.write_period / kWriteAttemptsPerPeriod);
+      FinishStep(previous_step_status_);
+    }
     Spawn([this] { follower_->Run(); });
     while (true) {
       const TimePoint start_time = GetTime();
       const uint64_t previous_number = GetCatalog().log_number();
+      if (std::exchange(is_view_rolled_back_, false)) DiscardRolledBackState();
       const absl::Status status = term_ ? WriteEntry() : RunStandbyStep();
+      if (absl::IsResourceExhausted(status)) CollectFullStore();
       FinishStep(status);
       if (!status.ok()) {
         wakeup_.Wait(start_time + options_.write_period);
@@ -144,20 +162,82 @@ class Archiver::Components {
 
   [[noreturn]] void ReadMetadataForever() {
     while (true) {
-      const Lsn position = follower_->GetPosition();
-      const TimePoint deadline = GetTime() + 3 * options_.request_timeout;
-      absl::StatusOr<std::vector<pb::User>> users = cluster_store_.ListUsers(deadline);
-      metadata_status_ = users.ok() ? view_.Refresh(deadline) : users.status();
-      if (metadata_status_.ok()) {
-        pb::UserSet user_set;
-        // The change came after the previous read. A restore should rather have a new password than lack it.
-        user_set.set_lsn(std::exchange(metadata_lsn_, position).GetValue());
-        user_set.mutable_users()->Add(users->begin(), users->end());
-        if (user_sets_.empty() || !HaveSameUsers(user_sets_.back(), user_set))
-          user_sets_.push_back(std::move(user_set));
-      }
+      metadata_status_ = ReadMetadata();
       Sleep(options_.write_period / 4);
     }
+  }
+
+  absl::Status ReadMetadata() {
+    const TimePoint start_time = GetTime();
+    const TimePoint deadline = start_time + 3 * options_.request_timeout;
+    // Until the archiver's fiber has reset the follower, its position is of another history.
+    const Lsn position = is_view_rolled_back_ ? Lsn() : follower_->GetPosition();
+    HEXAD_ASSIGN_OR_RETURN(const metadata::UserView users, cluster_store_.ReadUsers(deadline));
+    HEXAD_ASSIGN_OR_RETURN(recorded_head_, cluster_store_.ReadBackupHead(deadline));
+    const Epoch previous_epoch = view_.GetVolume() ? view_.GetOpenedLsn().GetEpoch() : 0;
+    const uint64_t previous_cut_id = previous_epoch != 0 ? view_.FindCutId(previous_epoch).value_or(0) : 0;
+    HEXAD_RETURN_IF_ERROR(view_.Refresh(deadline));
+    if (!view_.GetVolume()) return absl::UnavailableError("waiting for the volume");
+    metadata_time_ = start_time;
+    metadata_lsn_ = position;
+    if (view_.GetOpenedLsn().GetEpoch() < previous_epoch || view_.ExcludesCut(previous_epoch, previous_cut_id)) {
+      is_view_rolled_back_ = true;
+      metadata_lsn_ = Lsn();
+      users_ = {};
+    }
+    users_.AddReading(users, metadata_lsn_);
+    if (unsaved_head_) {
+      const pb::BackupHead head = *unsaved_head_;
+      if (cluster_store_.SaveBackupHead(head, deadline).ok() && head.log_number() == unsaved_head_->log_number()) {
+        unsaved_head_.reset();
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // The rest of the cluster has been rolled back while this process ran.
+  void DiscardRolledBackState() {
+    if (term_) EndTerm();
+    lineage_ = Lineage::kUnknown;
+    follower_->Reset();
+    metadata_lsn_ = Lsn();
+  }
+
+  // A rolled-back cluster reuses LSNs, so only the id of a cut shows that the backup's end is in the cluster's log.
+  void UpdateLineage() {
+    const pb::Catalog& catalog = GetCatalog();
+    const Lsn head_lsn = Lsn::FromValue(GetHead(catalog).lsn());
+    const Epoch epoch = head_lsn.GetEpoch();
+    if (std::exchange(head_history_id_, catalog.history_id()) != catalog.history_id()) {
+      lineage_ = Lineage::kUnknown;
+      head_epoch_time_ = GetTime();
+    }
+    if (std::exchange(head_epoch_, epoch) != epoch) {
+      // One that is ahead of the view still continues a head that has been compared, unless that was no head at all.
+      if (lineage_ != Lineage::kSame || !has_compared_head_) lineage_ = Lineage::kUnknown;
+      head_epoch_time_ = GetTime();
+    }
+    // Without an accepted loss, only a rollback within the epoch voids a durable record.
+    const pb::VolumeEpoch& volume_epoch = view_.GetVolume()->volume_epoch();
+    const bool is_void = volume_epoch.data_loss_epoch() <= epoch && IsVoid(volume_epoch, head_lsn);
+    if (epoch <= view_.GetOpenedLsn().GetEpoch() && !view_.ExcludesCut(epoch, catalog.cut_id()) && !is_void) {
+      lineage_ = Lineage::kSame;
+      has_compared_head_ = epoch != 0;
+    } else if (metadata_time_ > head_epoch_time_) {
+      lineage_ = Lineage::kRolledBack;
+    } else if (epoch <= view_.GetOpenedLsn().GetEpoch()) {
+      lineage_ = Lineage::kUnknown;
+    }
+  }
+
+  void CollectFullStore() {
+    if (GetTime() < next_full_collection_time_) return;
+    next_full_collection_time_ = GetTime() + GetCollectionPeriod(options_);
+    const uint64_t previous_id = GetCatalog().log_id();
+    absl::Status status = ReadStore();
+    if (status.ok()) status = FreeExpiredObjects(environment_, options_, *archive_);
+    if (!status.ok()) spdlog::warn("cannot free space in the backup's store: {}", GetMessage(status));
+    if (term_ && (!status.ok() || GetCatalog().log_id() != previous_id)) EndTerm();
   }
 
   // Follows the log objects of the active archiver, and begins a term if they have stopped.
@@ -170,29 +250,33 @@ class Archiver::Components {
     }
     spool_.TrimUpTo(GetArchivedLsn());
     if (!wait_start_time_ || GetCatalog().log_id() != previous_id || spool_.IsEmpty()) wait_start_time_ = GetTime();
-    if (spool_.IsEmpty() || GetTime() - *wait_start_time_ < GetTakeoverDelay()) return absl::OkStatus();
+    if (spool_.IsEmpty() || lineage_ == Lineage::kUnknown) return absl::OkStatus();
+    if (GetTime() - *wait_start_time_ < GetTakeoverDelay()) return absl::OkStatus();
     wait_start_time_.reset();
-    HEXAD_RETURN_IF_ERROR(CheckCreationIsExclusive(archive_->GetStore()));
+    write_status_ = CheckCreationIsExclusive(archive_->GetStore());
+    HEXAD_RETURN_IF_ERROR(write_status_);
     term_.emplace(CreateTermContext());
     return absl::OkStatus();
   }
 
   TermContext CreateTermContext() { return {environment_, options_, *archive_, view_, *follower_, *merge_loop_}; }
 
-  // After a pause, the log objects that follow the catalog may have been deleted, and would be created again. A pause
-  // can also stop the clock, so the refreshes are periodic.
   absl::Status ReadStore() {
     const TimePoint start_time = GetTime();
-    const bool is_refresh_due = start_time >= next_refresh_time_;
-    HEXAD_RETURN_IF_ERROR(is_refresh_due ? archive_->Refresh() : archive_->ReadNewEntries());
-    if (is_refresh_due) next_refresh_time_ = start_time + GetCollectionPeriod(options_) / 2;
-    last_read_time_ = start_time;
-    return absl::OkStatus();
+    const uint64_t previous_id = GetCatalog().log_id();
+    if (IsHeadOfArchive(recorded_head_, options_.store_url, archive_->GetStore())) {
+      monitor_->SetRecordedLogNumber(recorded_head_.log_number());
+    }
+    absl::Status status = monitor_->ReadStore();
+    UpdateLineage();
+    if (GetCatalog().log_id() != previous_id) write_status_ = absl::OkStatus();
+    if (status.ok()) last_read_time_ = start_time;
+    return status;
   }
 
   [[nodiscard]] Duration GetTakeoverDelay() const {
     const Duration rank_delay = options_.write_period * options_.rank / 2;
-    if (GetCatalog().log_number() == 0) return rank_delay;
+    if (GetCatalog().log_runs().empty() || lineage_ == Lineage::kRolledBack) return rank_delay;
     const pb::LogEntry& last_entry = archive_->GetLastEntry();
     const Duration delay = options_.takeover_timeout + 2 * last_entry.previous_write_ms() * 1ms;
     // Another archiver may have the redo that this one lacks.
@@ -207,15 +291,17 @@ class Archiver::Components {
 
   absl::Status WriteEntry() {
     // After an outage, or without redo, another archiver may have taken over.
-    if (GetTime() >= next_refresh_time_ || GetTime() - last_read_time_ > options_.takeover_timeout + write_duration_) {
+    if (monitor_->IsReadDue() || GetTime() - last_read_time_ > options_.takeover_timeout + write_duration_) {
       const uint64_t previous_id = GetCatalog().log_id();
       absl::Status status = ReadStore();
-      if (GetCatalog().log_id() != previous_id) EndTerm();
+      if (GetCatalog().log_id() != previous_id || absl::IsDataLoss(status)) EndTerm();
       if (!term_ || !status.ok()) return status;
     }
     const TimePoint start_time = GetTime();
     std::vector<LogPiecePointer> pieces = spool_.ReadPieces(options_.max_entry_bytes);
-    if (pieces.empty()) return absl::OkStatus();
+    // The entry names the cut of its epoch.
+    while (!pieces.empty() && pieces.back()->end.GetEpoch() > view_.GetOpenedLsn().GetEpoch()) pieces.pop_back();
+    if (pieces.empty() || lineage_ == Lineage::kUnknown) return spool_.IsEmpty() ? absl::OkStatus() : metadata_status_;
     const Lsn spool_begin = pieces.front()->begin;
     if (spool_begin > GetArchivedLsn()) {
       if (!PrepareGap(spool_begin)) return metadata_status_;
@@ -227,8 +313,8 @@ class Archiver::Components {
     contents.header.set_id(environment_.DrawRandom());
     absl::Status status;
     RunOnLoop(*encode_loop_, [&] {
-      status = EncodeLogRun(archive_->GetStore(), GetCatalog().log_number() + 1, pieces, GetHead(GetCatalog()),
-                            environment_.GetClock().GetWallTime(), contents);
+      status =
+          EncodeLogRun(archive_->GetStore(), GetCatalog().log_number() + 1, pieces, GetHead(GetHistory()), contents);
     });
     if (absl::IsDataLoss(status)) {
       // A repetition would fail too, and a gap heals.
@@ -236,7 +322,8 @@ class Archiver::Components {
       RecordProbe("backup.malformed_redo");
       spool_.TrimUpTo(pieces.back()->end);
     }
-    HEXAD_RETURN_IF_ERROR(status);
+    if (!status.ok()) return write_status_ = status;
+    if (is_view_rolled_back_) return absl::OkStatus();
     CompleteEntry(*contents.header.mutable_log_entry());
     const Lsn previous_lsn = GetArchivedLsn();
     status = archive_->AppendEntry(std::move(contents));
@@ -245,6 +332,8 @@ class Archiver::Components {
       EndTerm();
       return absl::OkStatus();
     }
+    if (absl::IsDataLoss(status)) EndTerm();
+    write_status_ = status;
     HEXAD_RETURN_IF_ERROR(status);
     last_read_time_ = start_time;
     write_duration_ = GetTime() - start_time;
@@ -305,23 +394,24 @@ class Archiver::Components {
     entry.mutable_volume()->set_pages_per_segment(volume.pages_per_segment());
     entry.mutable_volume()->set_stripe_width(volume.stripe_width());
     entry.mutable_volume()->set_engine_name(volume.engine_name());
-    const pb::UserSet* previous = GetCatalog().user_sets().empty() ? nullptr : &*GetCatalog().user_sets().rbegin();
-    for (size_t index = 0; index < user_sets_.size(); ++index) {
-      const pb::UserSet& user_set = user_sets_[index];
-      if (user_set.lsn() >= entry.log_run().last().lsn()) break;
-      // Another archiver may have stored newer users than this one has read.
-      const Lsn read_lsn = index + 1 < user_sets_.size() ? Lsn::FromValue(user_sets_[index + 1].lsn()) : metadata_lsn_;
-      if (previous != nullptr && (read_lsn < GetArchivedLsn() || HaveSameUsers(*previous, user_set))) continue;
-      pb::UserSet& added = *entry.add_user_sets() = user_set;
-      added.set_lsn(previous == nullptr ? 0 : std::max({user_set.lsn(), previous->lsn(), GetArchivedLsn().GetValue()}));
-      previous = &added;
-    }
+    entry.set_cut_id(view_.FindCutId(Lsn::FromValue(entry.log_run().last().lsn()).GetEpoch()).value_or(0));
+    users_.AddSets(GetHistory(), entry);
+    term_->collector->AddResults(entry);
+    entry.set_begins_history(lineage_ == Lineage::kRolledBack);
+    if (entry.begins_history()) return;
     term_->snapshots->AddResults(entry);
     term_->merger->AddResults(entry);
-    term_->collector->AddResults(entry);
   }
 
   void HandleWrittenEntry() {
+    UpdateLineage();
+    unsaved_head_ = CreateBackupHead(options_.store_url, *archive_);
+    if (archive_->GetLastEntry().begins_history()) {
+      RecordProbe("backup.history_begun");
+      spdlog::warn("the cluster has been rolled back, so its backup continues after a gap, with new snapshots");
+      // Its jobs are those of the former history.
+      term_.emplace(CreateTermContext());
+    }
     term_->missing_log.reset();
     if (!std::exchange(term_->has_entry, true)) {
       RecordProbe("backup.term_started");
@@ -335,31 +425,43 @@ class Archiver::Components {
   }
 
   void FinishStep(const absl::Status& step_status) {
+    UpdateLineage();
     spool_.TrimUpTo(GetArchivedLsn());
     follower_->SkipTo(GetArchivedLsn());
-    while (user_sets_.size() > 1 && user_sets_[1].lsn() < GetArchivedLsn().GetValue()) user_sets_.pop_front();
+    users_.TrimUpTo(GetArchivedLsn());
     if (!step_status.ok() && (previous_step_status_.ok() || GetTime() >= next_warning_time_)) {
       next_warning_time_ = GetTime() + 1min;
       spdlog::warn("cannot update the backup: {}", GetMessage(step_status));
     }
     previous_step_status_ = step_status;
+    PublishStatus(step_status);
+  }
 
+  void PublishStatus(absl::Status problem) {
     ArchiverStatus status{.is_active = term_ && term_->has_entry, .spool_bytes = spool_.GetBytes()};
-    const std::vector<RestorableRange> ranges = ListRestorableRanges(GetCatalog());
+    std::optional<pb::Catalog> intact_catalog;
+    if (UsesMissingRun(GetCatalog()) || !GetCatalog().lost_run_ids().empty()) {
+      intact_catalog = OmitMissingRuns(GetCatalog());
+      problem.Update(absl::DataLossError("the store lacks objects of the backup. `hexad backup verify` names them"));
+    }
+    status.is_store_damaged = intact_catalog || monitor_->IsStoreDamaged();
+    const std::vector<RestorableRange> ranges = ListRestorableRanges(intact_catalog ? *intact_catalog : GetCatalog());
     if (!ranges.empty()) {
       status.earliest_time_us = ranges.front().first.time_us();
       status.latest_time_us = ranges.back().last.time_us();
       status.gap_count = ranges.size() - 1;
     }
-    absl::Status problem = step_status;
-    if (!GetCatalog().log_runs().empty() &&
-        (ranges.empty() || ranges.back().last.lsn() != GetArchivedLsn().GetValue())) {
+    problem.Update(write_status_);
+    const pb::LogPoint& head = GetHead(GetCatalog());
+    if (head.time_us() != 0 && (ranges.empty() || ranges.back().last.lsn() != head.lsn() ||
+                                ranges.back().history_id != GetCatalog().history_id())) {
       if (term_) problem.Update(term_->snapshots->GetStatus());
       problem.Update(absl::UnavailableError("waiting for a snapshot of every segment"));
     }
     problem.Update(follower_->GetStatus());
     status.problem = GetMessage(problem);
     const std::scoped_lock lock(status_mutex_);
+    if (status.latest_time_us != status_.latest_time_us) latest_change_time_ = environment_.GetClock().GetTime();
     status_ = std::move(status);
   }
 
@@ -376,15 +478,28 @@ class Archiver::Components {
   absl::Status metadata_status_;
   // The follower's position before the last successful read of etcd.
   Lsn metadata_lsn_;
-  // As read from etcd, oldest first. Only the first may begin below the backup's end.
-  std::deque<pb::UserSet> user_sets_;
+  // When that read began.
+  TimePoint metadata_time_;
+  // A read has lacked a cut that an earlier one had.
+  bool is_view_rolled_back_ = false;
+  UserHistory users_;
+  pb::BackupHead recorded_head_;
+  std::optional<pb::BackupHead> unsaved_head_;
+
+  Lineage lineage_ = Lineage::kUnknown;
+  bool has_compared_head_ = false;
+  // Of the catalog's end, and since when they have been these.
+  uint64_t head_history_id_ = 0;
+  Epoch head_epoch_ = 0;
+  TimePoint head_epoch_time_;
 
   LogSpool spool_{environment_.GetDisk(), options_};
   std::optional<LogFollower> follower_;
   std::optional<Archive> archive_;
+  std::optional<StoreMonitor> monitor_;
   // The catalog was the newest one at some time from here on.
   TimePoint last_read_time_;
-  TimePoint next_refresh_time_;
+  TimePoint next_full_collection_time_;
   // Since when this standby has had redo, and seen the same newest log object.
   std::optional<TimePoint> wait_start_time_;
   std::optional<Term> term_;
@@ -392,9 +507,12 @@ class Archiver::Components {
 
   Event wakeup_;
   absl::Status previous_step_status_;
+  // Of this archiver's last write, until another archiver has written.
+  absl::Status write_status_;
   TimePoint next_warning_time_;
   mutable std::mutex status_mutex_;
   ArchiverStatus status_{.problem = "waiting for the volume"};
+  std::optional<TimePoint> latest_change_time_;
 };
 
 Archiver::Archiver(Environment& environment, metadata::ClusterStore& cluster_store, ObjectStore& store,

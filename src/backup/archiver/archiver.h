@@ -22,8 +22,12 @@ struct ArchiverStatus {
   // Periods between those two that cannot be restored.
   size_t gap_count = 0;
   uint64_t spool_bytes = 0;
+  // How long ago this archiver saw the last restorable point change, by its monotonic clock.
+  Duration stall_duration{};
   // Why the latest point does not advance. May be empty.
   std::string problem;
+  // The store lacks an object, or has a damaged one. `problem` says so, even if the latest point is recent.
+  bool is_store_damaged = false;
 };
 
 // Copies the volume's log to the store, and manages the backup's snapshots and retention. Each site runs one. All of

@@ -33,7 +33,7 @@ class GapFiller {
   void AddPiece(Lsn begin, Lsn end) {
     if (begin == end) return;
     const bool has_records = begin.GetEpoch() == end.GetEpoch();
-    pieces_.push_back(std::make_shared<LogPiece>(LogPiece{begin, end, "", has_records}));
+    pieces_.push_back(std::make_shared<LogPiece>(LogPiece{begin, end, ""}));
     if (!has_records) return;
     epoch_pieces_[begin.GetEpoch()] = pieces_.back().get();
     missing_record_count_ += end.GetValue() - begin.GetValue();

@@ -15,8 +15,8 @@ namespace {
 // No volume has more. It bounds what a malformed chunk makes the encoder allocate.
 constexpr SegmentId kMaxSegmentCount = SegmentId{1} << 24;
 
-// A writer whose clock jumps ahead would otherwise give every later commit the same time, until then.
-constexpr auto kMaxClockLead = 1h;
+// Archivers request a commit every second, so two points are further apart only after an outage or a jump of a clock.
+constexpr Duration kMinIdleDuration = 5s;
 
 struct Point {
   Lsn lsn;
@@ -74,10 +74,44 @@ absl::Status DecodePiece(const LogPiece& piece, Lsn archived_lsn, DecodedLog& lo
   return is_complete ? absl::OkStatus() : MakeCountError(piece, begin);
 }
 
+// Sets the times of a log run's points, in LSN order, and records where they do not map a time to an LSN.
+class PointTimer {
+ public:
+  PointTimer(const pb::LogPoint& head, bool follows_gap, pb::LogEntry& entry) : previous_(head), entry_(entry) {
+    if (follows_gap) previous_.clear_time_us();
+    is_first_after_gap_ = follows_gap;
+  }
+
+  const pb::LogPoint& AddPoint(const Point& point) {
+    pb::LogPoint current;
+    current.set_lsn(point.lsn.GetValue());
+    if (point.seal_time) current.set_time_us(std::max<int64_t>(point.seal_time->time_since_epoch().count(), 0));
+    // It has the same pages as its cut.
+    if (point.lsn.GetCounter() == 0) current.set_time_us(previous_.time_us());
+    const bool has_previous_point = !std::exchange(is_first_after_gap_, false);
+    if (current.time_us() == 0 || current.time_us() < previous_.time_us() ||
+        (has_previous_point && previous_.time_us() == 0)) {
+      const bool is_span_open = previous_.time_us() == 0 && !entry_.untimed_spans().empty();
+      if (!is_span_open) *entry_.add_untimed_spans()->mutable_before() = previous_;
+      *entry_.mutable_untimed_spans()->rbegin()->mutable_after() = current;
+    } else if (has_previous_point && current.time_us() - previous_.time_us() > kMinIdleDuration / 1us) {
+      pb::LogSpan& span = *entry_.add_idle_spans();
+      *span.mutable_before() = previous_;
+      *span.mutable_after() = current;
+    }
+    return previous_ = current;
+  }
+
+ private:
+  pb::LogPoint previous_;
+  bool is_first_after_gap_ = false;
+  pb::LogEntry& entry_;
+};
+
 }  // namespace
 
 absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::span<const LogPiecePointer> pieces,
-                          const pb::LogPoint& head, WallTime now, ObjectContents& log_object) {
+                          const pb::LogPoint& head, ObjectContents& log_object) {
   const Lsn archived_lsn = Lsn::FromValue(head.lsn());
   DecodedLog log;
   for (const LogPiecePointer& piece : pieces) {
@@ -110,30 +144,12 @@ absl::Status EncodeLogRun(const ArchiveStore& store, uint64_t log_number, std::s
 
   pb::LogRun& log_run = *entry.mutable_log_run();
   log_run.set_begin_lsn(std::max(pieces.front()->begin, archived_lsn).GetValue());
-  int64_t time_us = head.time_us();
-  // The times of a gap must not map to what follows it.
-  if (log_run.begin_lsn() != head.lsn() && !log.points.front().seal_time) {
-    const auto sealed =
-        std::ranges::find_if(log.points, [](const Point& point) { return point.seal_time.has_value(); });
-    log.points.front().seal_time = sealed != log.points.end() ? *sealed->seal_time : now;
-  }
-  const bool is_untimed = std::ranges::any_of(pieces, &LogPiece::is_untimed);
-  if (is_untimed && std::ranges::none_of(log.points, [](const Point& point) { return point.seal_time.has_value(); })) {
-    log.points.back().seal_time = now;
-  }
-  const WallTime max_time = now + kMaxClockLead;
+  PointTimer timer(head, /*follows_gap=*/log_run.begin_lsn() != head.lsn(), entry);
   for (const Point& point : log.points) {
-    time_us = point.seal_time ? std::max(time_us, std::min(*point.seal_time, max_time).time_since_epoch().count())
-                              : time_us + 1;
-    log_run.mutable_last()->set_lsn(point.lsn.GetValue());
-    log_run.mutable_last()->set_time_us(time_us);
+    *log_run.mutable_last() = timer.AddPoint(point);
     if (!log_run.has_first()) *log_run.mutable_first() = log_run.last();
-    if (is_untimed && point.seal_time && !entry.has_untimed_span()) {
-      *entry.mutable_untimed_span()->mutable_before() = head;
-      *entry.mutable_untimed_span()->mutable_after() = log_run.last();
-    }
     value.clear();
-    AppendFixed(time_us, value);
+    AppendFixed<int64_t>(log_run.last().time_us(), value);
     HEXAD_RETURN_IF_ERROR(writer.AddEntry({kPointPage, point.lsn, value}));
   }
   HEXAD_ASSIGN_OR_RETURN(*log_run.mutable_run(), writer.Finish(&log_object));

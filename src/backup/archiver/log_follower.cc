@@ -49,6 +49,10 @@ std::vector<LogFollower::Source> LogFollower::QueryServers(const pb::LogPosition
     deadline = std::min(deadline, GetTime() + options_.request_timeout / kLateReplyDivisor);
   }
   std::vector<Source> sources = replies->sources;
+  std::erase_if(sources, [this](const Source& source) {
+    return std::ranges::any_of(source.position.cut_ids(),
+                               [this](const auto& cut) { return view_.ExcludesCut(cut.first, cut.second); });
+  });
   const auto get_epoch = [](const Source& source) { return Lsn::FromValue(source.position.lsn()).GetEpoch(); };
   Epoch newest_epoch = position_.GetEpoch();
   for (const Source& source : sources) newest_epoch = std::max(newest_epoch, get_epoch(source));
@@ -67,10 +71,20 @@ std::optional<pb::LogPosition> LogFollower::FetchPosition(bool needs_segment_lsn
 void LogFollower::Run() {
   Spawn([this] { RequestCommitsForever(); });
   while (true) {
+    if (is_reset_pending_) {
+      spool_.TrimUpTo(Lsn::GetMax());
+      position_ = archived_lsn_ = Lsn();
+      is_reset_pending_ = false;
+    }
     position_ = std::max(position_, archived_lsn_);
     status_ = spool_.MakeSpace() ? FollowServer() : absl::ResourceExhaustedError("the spool is full");
     if (!status_.ok()) Sleep(options_.write_period / kAttemptsPerPeriod);
   }
+}
+
+void LogFollower::Reset() {
+  is_reset_pending_ = true;
+  while (is_reset_pending_) Sleep(options_.write_period / kAttemptsPerPeriod);
 }
 
 void LogFollower::RequestCommitsForever() {
@@ -152,7 +166,7 @@ absl::Status LogFollower::ReceiveRedo(Channel& channel, bool is_writer) {
   const Duration progress_timeout = 2 * options_.write_period;
   TimePoint replica_check_time = GetTime() + progress_timeout;
   std::string incomplete_chunks;
-  for (TimePoint deadline = GetTime() + progress_timeout; spool_.MakeSpace();) {
+  for (TimePoint deadline = GetTime() + progress_timeout; !is_reset_pending_ && spool_.MakeSpace();) {
     const uint64_t received_bytes = channel.GetLargeFrameBytes();
     const absl::StatusOr<std::string_view> payload = channel.ReceiveFrame(deadline);
     const std::pair previous_state(position_, incomplete_chunks.size());

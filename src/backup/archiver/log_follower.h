@@ -20,6 +20,8 @@ class LogFollower {
   [[noreturn]] void Run();
   // The backup has the log up to `lsn`.
   void SkipTo(Lsn lsn) { archived_lsn_ = lsn; }
+  // The cluster has been rolled back. Empties the spool, and continues at the newest redo. Suspends until Run has.
+  void Reset();
   // The backup is about to get a gap. If the stream has ended, the next one starts at the newest redo, without waiting
   // for a server that has older redo.
   void AcceptGap() {
@@ -38,7 +40,7 @@ class LogFollower {
     pb::LogPosition position;
   };
 
-  // The servers that answer, of the newest epoch only.
+  // The servers that answer, of the newest epoch only, and not of another history.
   std::vector<Source> QueryServers(const pb::LogPositionRequest& request);
   // Has the writer make a commit whenever there has been none for a write period.
   [[noreturn]] void RequestCommitsForever();
@@ -58,6 +60,7 @@ class LogFollower {
   std::deque<RpcClient> clients_;
   Lsn position_;
   Lsn archived_lsn_;
+  bool is_reset_pending_ = false;
   TimePoint progress_time_;
   // Since when servers have answered, and none has had the redo after `position_`.
   std::optional<TimePoint> gap_time_;

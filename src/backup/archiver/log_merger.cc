@@ -36,7 +36,7 @@ std::vector<pb::LogRun> LogMerger::FindInputs(uint32_t level) const {
     if (count < fan_in) continue;
     const int first_index = index + 1 - fan_in;
     // Retention drops only whole runs.
-    const int64_t duration_us = runs[index].last().time_us() - runs[first_index].first().time_us();
+    const int64_t duration_us = GetRetentionTime(runs[index].last()) - GetRetentionTime(runs[first_index].first());
     if (duration_us * 1us <= context_.options.retention / 4)
       return {runs.begin() + first_index, runs.begin() + index + 1};
   }
@@ -65,6 +65,8 @@ void LogMerger::RunJob(const std::vector<pb::LogRun>& inputs, pb::SortedRun run)
     pb::LogRun& merged = jobs_.at(level).result.emplace(inputs.front());
     *merged.mutable_run() = *std::move(output);
     *merged.mutable_last() = inputs.back().last();
+    merged.clear_inner_points();
+    for (size_t index = 0; index + 1 < inputs.size(); ++index) *merged.add_inner_points() = inputs[index].last();
     merged.set_level(level + 1);
     return;
   }

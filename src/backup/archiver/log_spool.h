@@ -18,8 +18,6 @@ struct LogPiece {
   Lsn begin;
   Lsn end;
   std::string chunks;
-  // It is from the storage nodes, which have no seal times. Only its last record is marked as a transaction's end.
-  bool is_untimed = false;
 };
 
 using LogPiecePointer = std::shared_ptr<const LogPiece>;

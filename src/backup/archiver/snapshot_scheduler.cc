@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "backup/format/object_names.h"
 #include "backup/node_job.h"
 #include "protocol/cuts.h"
 #include "runtime/probe.h"
@@ -41,6 +42,20 @@ bool AreSnapshotsSmallerThanLog(const pb::Catalog& catalog) {
   return snapshot_bytes <= log_bytes;
 }
 
+// A node that has not restarted since the URL changed, or that has a wrong mount, uploads to another store.
+absl::Status CheckUpload(const ArchiveStore& store, const pb::SortedRun& run) {
+  for (const size_t index : std::set{size_t{0}, CountObjects(run) - 1}) {
+    absl::Status status = store.OpenObject(FormatObjectName(run, index)).status();
+    if (absl::IsNotFound(status)) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "{} after its upload, so the node uses another store. Check its mount, and restart it",
+                       GetMessage(status));
+    }
+    HEXAD_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void SnapshotScheduler::Start() {
@@ -63,7 +78,7 @@ std::vector<SegmentId> SnapshotScheduler::ListDueSegments() const {
   const Duration retention = context_.options.retention;
   const Duration max_age =
       AreSnapshotsSmallerThanLog(catalog) ? retention / 2 : kMaxSnapshotAgeInRetentions * retention;
-  const int64_t min_time_us = GetHead(catalog).time_us() - max_age / 1us;
+  const int64_t min_time_us = GetRetentionTime(GetHead(catalog)) - max_age / 1us;
   std::vector<SegmentId> urgent_segments;
   std::vector<SegmentId> other_segments;
   for (const pb::Catalog::Segment& segment : catalog.segments()) {
@@ -71,7 +86,7 @@ std::vector<SegmentId> SnapshotScheduler::ListDueSegments() const {
     if (jobs_.contains(snapshot.segment())) continue;
     if (snapshot.complete_lsn() < start_lsn) {
       urgent_segments.push_back(snapshot.segment());
-    } else if (HasLongLog(segment) || snapshot.usable_from().time_us() < min_time_us) {
+    } else if (HasLongLog(segment) || GetRetentionTime(snapshot.usable_from()) < min_time_us) {
       other_segments.push_back(snapshot.segment());
     }
   }
@@ -143,8 +158,11 @@ void SnapshotScheduler::StartJob(SegmentId segment_id, const pb::LogPosition& po
 }
 
 void SnapshotScheduler::RunJob(const ClusterView::Voter& voter, const pb::OpenSnapshotJob& request) {
-  const absl::StatusOr<pb::JobReport> report =
+  absl::StatusOr<pb::JobReport> report =
       RunNodeJob(context_.environment.GetNetwork(), voter.address, request, is_stopped_);
+  if (report.ok() && report->has_run()) {
+    if (absl::Status status = CheckUpload(context_.archive.GetStore(), report->run()); !status.ok()) report = status;
+  }
   busy_nodes_.erase(voter.node);
   wakeup_.Notify();
   if (!report.ok()) {

@@ -1,10 +1,11 @@
 // The objects in the directory of a backup. Each name in a subdirectory begins with a log number.
 //
-//   log/NUMBER              A pb::LogEntry and, if it is small, its run. Numbers are consecutive from 1
+//   log/NUMBER              A pb::LogEntry and, if it is small, its run; or a pb::Catalog. Numbers begin at 1
 //   runs/NUMBER-ID-PART     A part of a pb::SortedRun
 //   catalogs/NUMBER-ID      The pb::Catalog after that log object
 //   pins/TIME-EXPIRY-ID     Empty. A restore to TIME is running
 //   probe                   Empty. Its repeated creation must fail
+//   reserve                 Random bytes. Its deletion gives a full store the space to record what has expired
 #pragma once
 
 #include <fmt/format.h>
@@ -23,6 +24,7 @@ inline constexpr const char* kRunDirectory = "runs/";
 inline constexpr const char* kCatalogDirectory = "catalogs/";
 inline constexpr const char* kPinDirectory = "pins/";
 inline constexpr const char* kProbeName = "probe";
+inline constexpr const char* kReserveName = "reserve";
 
 inline std::string FormatLogName(uint64_t number) { return fmt::format("{}{:012}", kLogDirectory, number); }
 

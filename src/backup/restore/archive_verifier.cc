@@ -4,6 +4,7 @@
 #include <set>
 
 #include "backup/format/object_names.h"
+#include "backup/restorable_ranges.h"
 #include "backup/restore/segment_replay.h"
 #include "runtime/check.h"
 #include "runtime/fiber.h"
@@ -31,13 +32,12 @@ class Verifier {
   absl::StatusOr<VerificationResult> Run() {
     RecordStatus(archive_.Refresh());
     HEXAD_RETURN_IF_ERROR(failure_);
-    const std::vector<RestorableRange> ranges = ListRestorableRanges(archive_.GetCatalog());
+    const std::vector<RestorableRange> ranges = ListReplayableRanges(archive_.GetCatalog());
     if (ranges.empty()) problems_.insert("the backup has no restorable point");
     CheckObjects();
     // A replay would only find the same damage again.
     const bool should_replay = problems_.empty();
-    for (const RestorableRange& range : should_replay ? ranges : std::vector<RestorableRange>())
-      ReplaySegments(range.last);
+    for (const RestorableRange& range : should_replay ? ranges : std::vector<RestorableRange>()) ReplaySegments(range);
     HEXAD_RETURN_IF_ERROR(failure_);
     result_.problems.assign(problems_.begin(), problems_.end());
     return result_;
@@ -104,9 +104,9 @@ class Verifier {
     }
   }
 
-  absl::Status ReplaySegment(SegmentId segment, const pb::LogPoint& target) {
-    HEXAD_ASSIGN_OR_RETURN(const pb::SegmentPlan plan,
-                           PlanSegment(archive_.GetCatalog(), segment, Lsn::FromValue(target.lsn())));
+  absl::Status ReplaySegment(SegmentId segment, const RestorableRange& range) {
+    const pb::Catalog& history = FindHistory(archive_.GetCatalog(), range.history_id);
+    HEXAD_ASSIGN_OR_RETURN(const pb::SegmentPlan plan, PlanSegment(history, segment, Lsn::FromValue(range.last.lsn())));
     SegmentReplay replay(archive_.GetStore(), plan);
     uint64_t page_count = 0;
     while (true) {
@@ -118,18 +118,18 @@ class Verifier {
     return replay.GetFirstRecordError();
   }
 
-  void ReplaySegments(const pb::LogPoint& target) {
+  void ReplaySegments(const RestorableRange& range) {
     result_.page_count = 0;
-    const size_t segment_count = archive_.GetCatalog().segments_size();
+    const size_t segment_count = FindHistory(archive_.GetCatalog(), range.history_id).segments_size();
     RunConcurrently(segment_count, kConcurrentReadCount, [&](size_t segment) {
       if (!failure_.ok()) return;
       report_progress_(fmt::format("replaying segment {} of {}", segment + 1, segment_count));
-      absl::Status status = ReplaySegment(segment, target);
+      absl::Status status = ReplaySegment(segment, range);
       if (absl::IsNotFound(status)) {
         RefreshCatalog();
-        status = ReplaySegment(segment, target);
+        status = ReplaySegment(segment, range);
       }
-      if (target.time_us() >= archive_.GetCatalog().horizon_us()) RecordStatus(status);
+      if (GetRetentionTime(range.last) >= archive_.GetCatalog().horizon_us()) RecordStatus(status);
     });
   }
 

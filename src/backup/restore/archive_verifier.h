@@ -17,7 +17,7 @@ struct VerificationResult {
   std::vector<std::string> problems;
 };
 
-// Reads and authenticates every object, and replays every segment to the end of each restorable range. The backup may
+// Reads and authenticates every object, and replays every segment to the end of each replayable range. The backup may
 // change meanwhile. Fails only if the store does. Suspends.
 absl::StatusOr<VerificationResult> VerifyArchive(Archive& archive,
                                                  const std::function<void(const std::string&)>& report_progress);

@@ -27,12 +27,36 @@ constexpr size_t kMinDamageCount = 3;
 
 }  // namespace
 
+absl::Status CheckRestoreIdentity(metadata::ClusterStore& cluster_store, const pb::RestoreSpec& spec,
+                                  bool should_claim) {
+  for (; spec.volume_id() != 0; Sleep(kRoundPeriod)) {
+    const absl::StatusOr<uint64_t> volume_id = cluster_store.ReadVolumeId(GetTime() + kRequestTimeout);
+    if (!volume_id.ok()) continue;
+    if (*volume_id == spec.volume_id()) break;
+    if (*volume_id != 0) {
+      return MakeError(
+          absl::StatusCode::kFailedPrecondition,
+          "this cluster restores a backup into volume {:016x}, but etcd has the data of volume {:016x}. Stop "
+          "every process, move the data directories of all etcd members and nodes away, and start again",
+          spec.volume_id(), *volume_id);
+    }
+    if (!should_claim || cluster_store.BeginRestore(spec.volume_id(), GetTime() + kRequestTimeout).ok()) break;
+  }
+  return absl::OkStatus();
+}
+
 RestoreStatus RestoreCoordinator::GetStatus() const {
   const std::scoped_lock lock(status_mutex_);
   return status_;
 }
 
 void RestoreCoordinator::Run() {
+  if (const absl::Status status = CheckRestoreIdentity(cluster_store_, spec_, /*should_claim=*/true); !status.ok()) {
+    spdlog::error("cannot restore the backup: {}", GetMessage(status));
+    const std::scoped_lock lock(status_mutex_);
+    status_ = {.problem = std::string(GetMessage(status)), .is_backup_unusable = true};
+    return;
+  }
   while (true) {
     const bool has_view = view_.Refresh(GetTime() + kRequestTimeout).ok();
     if (view_.GetVolume()) break;
@@ -58,10 +82,10 @@ void RestoreCoordinator::RefreshArchive() {
 // Most restores end long before retention nears their target, and so write nothing to the store.
 void RestoreCoordinator::RenewPin() {
   const pb::Catalog& catalog = archive_.GetCatalog();
-  const int64_t head_time_us = GetHead(catalog).time_us();
-  if (spec_.target().time_us() > head_time_us - catalog.retention_us() / 2 || head_time_us < pin_renewal_time_us_)
-    return;
-  const RestorePin pin{spec_.target().time_us(), head_time_us + kPinLifetime / 1us};
+  const int64_t head_time_us = GetRetentionTime(GetHead(catalog));
+  const int64_t target_time_us = GetRetentionTime(spec_.target());
+  if (target_time_us > head_time_us - catalog.retention_us() / 2 || head_time_us < pin_renewal_time_us_) return;
+  const RestorePin pin{target_time_us, head_time_us + kPinLifetime / 1us};
   const std::string name = pin.FormatName(environment_.DrawRandom());
   const absl::Status status = archive_.GetStore().WriteObject(name, {});
   if (!status.ok() && !absl::IsAlreadyExists(status)) {
@@ -128,8 +152,8 @@ void RestoreCoordinator::RunRound() {
 void RestoreCoordinator::StartJob(SegmentId segment, const std::vector<ClusterView::Voter>& voters) {
   const ClusterView::Voter& voter = voters[(segment + segments_[segment].failure_count) % voters.size()];
   if (job_count_ >= kMaxJobCount || job_counts_[voter.node] >= kMaxJobsPerNode) return;
-  absl::StatusOr<pb::SegmentPlan> plan =
-      PlanSegment(archive_.GetCatalog(), segment, Lsn::FromValue(spec_.target().lsn()));
+  absl::StatusOr<pb::SegmentPlan> plan = PlanSegment(FindHistory(archive_.GetCatalog(), spec_.history_id()), segment,
+                                                     Lsn::FromValue(spec_.target().lsn()));
   if (!plan.ok()) return RecordResult(segment, archive_status_.ok() ? plan.status() : archive_status_);
   pb::OpenRestoreJob request;
   request.set_archive_directory(spec_.archive_directory());

@@ -21,9 +21,14 @@ struct RestoreStatus {
   size_t copy_count = 0;
   // The latest failure of a segment that no copy has yet.
   std::string problem;
-  // `problem` is in the backup, so the retries fail until that is repaired.
+  // `problem` is in the backup or in the data directories, so the restore fails until that is repaired.
   bool is_backup_unusable = false;
 };
+
+// FailedPrecondition, with the remedy, if etcd has another volume than that of `spec`, or another unfinished restore.
+// Waits until etcd answers. With `should_claim`, it makes an unused etcd that of this restore. Suspends.
+absl::Status CheckRestoreIdentity(metadata::ClusterStore& cluster_store, const pb::RestoreSpec& spec,
+                                  bool should_claim);
 
 // Fills the copies of a new cluster from a backup, before its volume exists. One voter of each segment reads the store,
 // and the others fetch its pages as in any catch-up. All state is in the copies, so it resumes after any interruption,
@@ -33,9 +38,13 @@ class RestoreCoordinator {
  public:
   RestoreCoordinator(Environment& environment, metadata::ClusterStore& cluster_store, ArchiveStore store,
                      pb::RestoreSpec spec)
-      : environment_(environment), spec_(std::move(spec)), view_(cluster_store), archive_(std::move(store)) {}
+      : environment_(environment),
+        cluster_store_(cluster_store),
+        spec_(std::move(spec)),
+        view_(cluster_store),
+        archive_(std::move(store)) {}
 
-  // Returns once the volume exists. The calling loop owns the coordinator.
+  // Returns once the volume exists, or CheckRestoreIdentity has failed. The calling loop owns the coordinator.
   void Run();
   // Thread-safe.
   [[nodiscard]] RestoreStatus GetStatus() const;
@@ -61,6 +70,7 @@ class RestoreCoordinator {
   void RunRound();
 
   Environment& environment_;
+  metadata::ClusterStore& cluster_store_;
   const pb::RestoreSpec spec_;
   ClusterView view_;
   Archive archive_;

@@ -1,10 +1,12 @@
 #include "backup/restore/restore_target.h"
 
 #include <algorithm>
+#include <span>
 
 #include "absl/strings/numbers.h"
 #include "absl/time/time.h"
 #include "backup/archiver/log_encoder.h"
+#include "backup/restorable_ranges.h"
 #include "protocol/cuts.h"
 #include "runtime/check.h"
 
@@ -14,54 +16,102 @@ namespace {
 constexpr size_t kPointReadBytes = size_t{1} << 20;
 constexpr size_t kMaxListedRangeCount = 5;
 
-bool IsAtOrBefore(const pb::LogPoint& point, const RestoreTarget& target) {
-  return target.lsn ? point.lsn() <= target.lsn->GetValue() : point.time_us() <= *target.time_us;
-}
+// A point, and the history that has it.
+struct FoundPoint {
+  uint64_t history_id = 0;
+  pb::LogPoint point;
+  // Of the last commit up to `point`, if that is the start of an epoch.
+  uint64_t commit_lsn = 0;
+};
 
 bool Contains(const RestorableRange& range, const RestoreTarget& target) {
-  return IsAtOrBefore(range.first, target) &&
-         (target.lsn ? target.lsn->GetValue() <= range.last.lsn() : *target.time_us <= range.last.time_us());
+  return target.lsn ? range.first.lsn() <= target.lsn->GetValue() && target.lsn->GetValue() <= range.last.lsn()
+                    : range.first.time_us() <= *target.time_us && *target.time_us <= range.last.time_us();
 }
 
-absl::Status MakeRangeError(const std::vector<RestorableRange>& ranges, const RestoreTarget& target) {
+std::string FormatTarget(const RestoreTarget& target) {
+  return target.lsn ? fmt::format("LSN {}", *target.lsn) : "the time " + FormatTime(*target.time_us);
+}
+
+std::string FormatRanges(std::span<const RestorableRange> ranges, bool uses_lsns) {
   std::vector<std::string> descriptions;
-  for (size_t index = ranges.size() - std::min(ranges.size(), kMaxListedRangeCount); index < ranges.size(); ++index) {
-    const auto& [first, last] = ranges[index];
-    descriptions.push_back(target.lsn
+  for (const auto& [first, last, history_id] : ranges) {
+    descriptions.push_back(uses_lsns
                                ? fmt::format("{} to {}", Lsn::FromValue(first.lsn()), Lsn::FromValue(last.lsn()))
                                : fmt::format("{} to {}", FormatTime(first.time_us()), FormatTime(last.time_us())));
   }
-  return MakeError(absl::StatusCode::kOutOfRange, "{} is out of the backup's range, which is from {}",
-                   target.lsn ? fmt::format("LSN {}", *target.lsn) : "the time " + FormatTime(*target.time_us),
-                   fmt::join(descriptions, ", and from "));
+  return fmt::format("from {}", fmt::join(descriptions, ", and from "));
 }
 
-absl::StatusOr<pb::LogPoint> FindPoint(const Archive& archive, const RestoreTarget& target) {
-  const pb::Catalog& catalog = archive.GetCatalog();
-  const std::vector<RestorableRange> ranges = ListRestorableRanges(catalog);
-  if (ranges.empty()) return absl::OutOfRangeError("the backup has no restorable point yet");
-  if (!target.lsn && !target.time_us) return ranges.back().last;
-  const auto range =
-      std::find_if(ranges.rbegin(), ranges.rend(), [&](const RestorableRange& each) { return Contains(each, target); });
-  if (range == ranges.rend()) return MakeRangeError(ranges, target);
+// Names the ranges that are nearest to the target.
+absl::Status MakeRangeError(std::span<const RestorableRange> ranges, const RestoreTarget& target) {
+  const auto begins_later = [&](const RestorableRange& range) {
+    return target.lsn ? range.first.lsn() > target.lsn->GetValue() : range.first.time_us() > *target.time_us;
+  };
+  const size_t next_index = std::ranges::find_if(ranges, begins_later) - ranges.begin();
+  const size_t count = std::min(ranges.size(), kMaxListedRangeCount);
+  const size_t first_index = std::min(next_index - std::min(next_index, count / 2), ranges.size() - count);
+  return MakeError(absl::StatusCode::kOutOfRange, "{} is out of the backup's range, which is {}", FormatTarget(target),
+                   ranges.empty() ? "empty" : FormatRanges(ranges.subspan(first_index, count), target.lsn.has_value()));
+}
 
-  const auto run = std::find_if(catalog.log_runs().rbegin(), catalog.log_runs().rend(), [&](const pb::LogRun& each) {
-    return each.first().lsn() <= range->last.lsn() && IsAtOrBefore(each.first(), target);
-  });
-  if (run == catalog.log_runs().rend()) return MakeRangeError(ranges, target);
-  pb::LogPoint result = run->first();
+// The last point of `range` that is at or before the target.
+absl::StatusOr<FoundPoint> ReadPoint(const Archive& archive, const RestorableRange& range,
+                                     const RestoreTarget& target) {
+  const auto is_at_or_before = [&](const pb::LogPoint& point) {
+    // Times rise only within the range.
+    if (point.lsn() <= range.first.lsn() || point.lsn() > range.last.lsn()) return point.lsn() <= range.first.lsn();
+    return target.lsn ? point.lsn() <= target.lsn->GetValue() : point.time_us() <= *target.time_us;
+  };
+  const auto& runs = FindHistory(archive.GetCatalog(), range.history_id).log_runs();
+  const auto run =
+      std::find_if(runs.rbegin(), runs.rend(), [&](const pb::LogRun& each) { return is_at_or_before(each.first()); });
+  if (run == runs.rend()) return absl::DataLossError("the backup's catalog lacks a log run of its range");
+  FoundPoint result{range.history_id, run->first(), run->begin_lsn()};
   RunCursor cursor(archive.GetStore(), run->run(), kPointPage.segment, kPointReadBytes);
   while (true) {
     HEXAD_RETURN_IF_ERROR(cursor.Advance());
     if (cursor.GetEntry() == nullptr) break;
     const std::optional<pb::LogPoint> point = DecodePointEntry(*cursor.GetEntry());
     if (!point) return absl::DataLossError("the backup has a malformed point");
-    if (!IsAtOrBefore(*point, target) || point->lsn() > range->last.lsn()) break;
-    result = *point;
+    if (!is_at_or_before(*point)) break;
+    result.point = *point;
+    if (Lsn::FromValue(point->lsn()).GetCounter() != 0) result.commit_lsn = point->lsn();
   }
-  if (target.lsn && result.time_us() < catalog.horizon_us()) {
-    return MakeError(absl::StatusCode::kOutOfRange, "LSN {} is out of the backup's range, which begins at {}",
-                     *target.lsn, FormatTime(catalog.horizon_us()));
+  // A lower bound, for a pin.
+  result.point.set_retention_time_us(GetRetentionTime(run->first()));
+  return result;
+}
+
+absl::StatusOr<FoundPoint> FindPoint(const Archive& archive, const RestoreTarget& target) {
+  const std::vector<RestorableRange> replayable_ranges = ListReplayableRanges(archive.GetCatalog());
+  if (replayable_ranges.empty()) return absl::OutOfRangeError("the backup has no restorable point yet");
+  if (!target.lsn && !target.time_us) {
+    const RestorableRange& range = replayable_ranges.back();
+    return FoundPoint{range.history_id, range.last, range.last.lsn()};
+  }
+  const std::vector<RestorableRange> ranges = ListRestorableRanges(archive.GetCatalog());
+  const auto contains_target = [&](const RestorableRange& range) { return Contains(range, target); };
+  std::vector<RestorableRange> candidates;
+  std::ranges::copy_if(target.lsn ? replayable_ranges : ranges, std::back_inserter(candidates), contains_target);
+  if (candidates.empty()) return MakeRangeError(ranges, target);
+  if (target.lsn && candidates.size() > 1) {
+    return MakeError(
+        absl::StatusCode::kOutOfRange,
+        "{} is out of the backup's range of unambiguous LSNs: the cluster was rolled back, and has used it "
+        "again. Restore to a time instead",
+        FormatTarget(target));
+  }
+  if (target.time_us && !ListTimeOverlaps(candidates).empty()) {
+    return MakeError(absl::StatusCode::kOutOfRange,
+                     "{} is out of the backup's range of unambiguous times: a writer's clock was wrong, so the LSNs {} "
+                     "have that time. Restore to an LSN instead",
+                     FormatTarget(target), FormatRanges(candidates, /*uses_lsns=*/true));
+  }
+  HEXAD_ASSIGN_OR_RETURN(FoundPoint result, ReadPoint(archive, candidates.back(), target));
+  // Redo from the storage nodes does not mark the end of every batch.
+  if (target.lsn && result.point.lsn() != target.lsn->GetValue() && std::ranges::none_of(ranges, contains_target)) {
+    return MakeRangeError(ranges, target);
   }
   return result;
 }
@@ -97,23 +147,28 @@ absl::StatusOr<pb::RestoreSpec> ResolveRestore(Archive& archive, const RestoreTa
   const absl::Status refresh_status = archive.Refresh();
   // A given point before the damage is as good as ever. The latest one is unknown.
   if (!absl::IsDataLoss(refresh_status) || (!target.lsn && !target.time_us)) HEXAD_RETURN_IF_ERROR(refresh_status);
-  const absl::StatusOr<pb::LogPoint> point = FindPoint(archive, target);
-  if (!point.ok()) return refresh_status.ok() ? point.status() : refresh_status;
+  const absl::StatusOr<FoundPoint> found = FindPoint(archive, target);
+  if (!found.ok()) return refresh_status.ok() ? found.status() : refresh_status;
 
-  const pb::Catalog& catalog = archive.GetCatalog();
+  const pb::Catalog& history = FindHistory(archive.GetCatalog(), found->history_id);
   pb::RestoreSpec spec;
   spec.set_archive_directory(archive.GetStore().GetDirectory());
-  *spec.mutable_target() = *point;
-  spec.set_segment_count(catalog.segments_size());
-  *spec.mutable_volume() = catalog.volume();
-  for (const pb::UserSet& user_set : catalog.user_sets()) {
-    if (user_set.lsn() < point->lsn()) *spec.mutable_users() = user_set.users();
+  spec.set_history_id(found->history_id);
+  *spec.mutable_target() = found->point;
+  spec.set_segment_count(history.segments_size());
+  *spec.mutable_volume() = history.volume();
+  const int64_t time_us = target.time_us.value_or(found->point.time_us());
+  for (const pb::UserSet& user_set : history.user_sets()) {
+    const bool is_due =
+        user_set.lsn() <= found->point.lsn() && user_set.time_us() != 0 && user_set.time_us() <= time_us;
+    if (user_set.lsn() < found->commit_lsn || is_due) *spec.mutable_users() = user_set.users();
   }
   return spec;
 }
 
 pb::VolumeRecord CreateRestoredVolume(const pb::RestoreSpec& spec) {
   pb::VolumeRecord volume;
+  volume.set_volume_id(spec.volume_id());
   volume.set_pages_per_segment(spec.volume().pages_per_segment());
   volume.set_stripe_width(spec.volume().stripe_width());
   volume.set_engine_name(spec.volume().engine_name());

@@ -18,11 +18,12 @@ std::optional<int64_t> ParseTime(const std::string& text);
 // "EPOCH/COUNTER", or the LSN's value.
 std::optional<Lsn> ParseLsn(const std::string& text);
 
-// Refreshes `archive`, and finds the last point at or before `target`. The result lacks the store's location and key.
-// OutOfRange, naming what can be restored, unless `target` is in a restorable range. Suspends.
+// Refreshes `archive`, and finds the last point at or before `target`. The result lacks the store's location and key,
+// and the new volume's id.
+// OutOfRange, naming what can be restored, unless `target` is in exactly one restorable range. Suspends.
 absl::StatusOr<pb::RestoreSpec> ResolveRestore(Archive& archive, const RestoreTarget& target);
 
-// The record of the new volume, without its id. Its first cut is the target, and every segment's chain ends there.
+// The record of the new volume. Its first cut is the target, and every segment's chain ends there.
 pb::VolumeRecord CreateRestoredVolume(const pb::RestoreSpec& spec);
 
 }  // namespace hexad::backup

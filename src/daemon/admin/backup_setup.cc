@@ -1,5 +1,7 @@
 #include "daemon/admin/backup_setup.h"
 
+#include <random>
+
 #include "backup/restore/restore_target.h"
 #include "config/backup_files.h"
 #include "runtime/host/command_error.h"
@@ -26,6 +28,10 @@ backup::RestoreTarget ParseTarget(const RestoreRequest& request) {
 
 std::string FormatTarget(const RestoreRequest& request) {
   return request.time ? "--to-time " + *request.time : request.lsn ? "--to-lsn " + *request.lsn : "the latest point";
+}
+
+std::string DescribePoint(const pb::LogPoint& point) {
+  return point.time_us() != 0 ? backup::FormatTime(point.time_us()) : "a commit of unknown time";
 }
 
 // Removes the last component of `url`, and returns it, if that names one volume's backup.
@@ -65,7 +71,7 @@ std::optional<pb::RestoreSpec> PrepareRestore(const Path& cluster_directory, con
     if (saved && saved->url() == settings.url && saved->requested_target() == FormatTarget(request) &&
         backup::IsArchiveOfKey(saved->archive_directory(), key) &&
         (directory.empty() || directory == saved->archive_directory())) {
-      fmt::print(stderr, "This cluster is already the restore to {}.\n", backup::FormatTime(saved->target().time_us()));
+      fmt::print(stderr, "This cluster is already the restore to {}.\n", DescribePoint(saved->target()));
       return std::nullopt;
     }
     throw CommandError(
@@ -84,6 +90,8 @@ std::optional<pb::RestoreSpec> PrepareRestore(const Path& cluster_directory, con
   spec.set_region(settings.region);
   spec.set_key_text(ReadFile(request.key_file));
   spec.set_requested_target(FormatTarget(request));
+  std::random_device random;
+  spec.set_volume_id((uint64_t{random()} << 32) | random() | 1);
   return spec;
 }
 
@@ -91,8 +99,8 @@ void SaveRestore(const Path& cluster_directory, const pb::RestoreSpec& spec) {
   const ProcessDirectory admin{cluster_directory / kOperatorName};
   fs::create_directories(admin.path);
   WriteFile(admin.GetRestoreFile(), spec.SerializeAsString(), kSecretFileMode);
-  fmt::print("Restoring {} segments to {}, which is LSN {}.\n", spec.segment_count(),
-             backup::FormatTime(spec.target().time_us()), Lsn::FromValue(spec.target().lsn()));
+  fmt::print("Restoring {} segments to {}, which is LSN {}.\n", spec.segment_count(), DescribePoint(spec.target()),
+             Lsn::FromValue(spec.target().lsn()));
   std::fflush(stdout);
 }
 
@@ -106,6 +114,7 @@ std::string DescribeBackup(const pb::ClusterStatus::Backup& backup) {
 }
 
 std::string DescribeRestore(const pb::ClusterStatus::Restore& restore) {
+  if (restore.copy_count() == 0) return "the restore cannot begin: " + restore.problem();
   return fmt::format("the restore has filled {} of {} copies{}{}", restore.filled_copy_count(), restore.copy_count(),
                      restore.problem().empty() ? "" : ", and retries ", restore.problem());
 }

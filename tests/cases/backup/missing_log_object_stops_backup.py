@@ -1,5 +1,4 @@
 """If the controllers restart after a log object has gone missing, the backup never continues."""
-# xfail: known issue
 from backup_support import (create_cluster, create_store_directory, get_backup_status, get_time, is_restorable,
                             wait_for_backup)
 from cases.support.script import print_log, run_case, wait_until

@@ -1,5 +1,4 @@
 """A change of the users while no controller runs is dated to the start of that outage."""
-# xfail: known issue
 import time
 
 from backup_support import (create_cluster, create_restored_cluster, create_store_directory, get_backup_status,

@@ -4,7 +4,6 @@
 Usage: full_store_never_frees_expired_objects.py BINARY [control]     (needs root, for a tmpfs mount)
 In the control the store keeps 2 MiB free.
 """
-# xfail: known issue
 import contextlib
 import os
 import shutil

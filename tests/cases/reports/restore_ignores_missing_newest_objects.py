@@ -4,7 +4,6 @@
 Usage: restore_ignores_missing_newest_objects.py BINARY [control]. The control deletes no object.
 The case passes if either command reports the loss. The source's archivers, which know the newest log number, run on.
 """
-# xfail: known issue
 import shutil
 from contextlib import ExitStack
 from pathlib import Path

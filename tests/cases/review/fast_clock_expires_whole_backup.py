@@ -3,7 +3,6 @@
 
 Usage: fast_clock_expires_whole_backup.py BINARY [control]. The control has no clock offset. Needs libfaketime.
 """
-# xfail: known issue
 from cases.backup.backup_support import (create_cluster, create_store_directory, get_backup_status, query_restore,
                                          start_with_clock_offset, wait_for_backup)
 from cases.support.script import print_log, require_condition, run_case

@@ -12,8 +12,11 @@ namespace {
 
 std::string GetBytes(const Page& page) { return {reinterpret_cast<const char*>(&page), sizeof page}; }
 
-absl::Status ReplaySegment(const backup::Archive& archive, SegmentId segment, Lsn lsn, PageContents& pages) {
-  HEXAD_ASSIGN_OR_RETURN(const pb::SegmentPlan plan, backup::PlanSegment(archive.GetCatalog(), segment, lsn));
+absl::Status ReplaySegment(const backup::Archive& archive, const pb::RestoreSpec& spec, SegmentId segment,
+                           PageContents& pages) {
+  const pb::Catalog& history = backup::FindHistory(archive.GetCatalog(), spec.history_id());
+  HEXAD_ASSIGN_OR_RETURN(const pb::SegmentPlan plan,
+                         backup::PlanSegment(history, segment, Lsn::FromValue(spec.target().lsn())));
   backup::SegmentReplay replay(archive.GetStore(), plan);
   while (true) {
     HEXAD_ASSIGN_OR_RETURN(const std::vector<std::string> images, replay.FetchImages());
@@ -29,6 +32,15 @@ absl::Status ReplaySegment(const backup::Archive& archive, SegmentId segment, Ls
 
 }  // namespace
 
+absl::StatusOr<PageContents> ReplayPages(const backup::Archive& archive, const pb::RestoreSpec& spec) {
+  PageContents pages;
+  absl::Status status;
+  RunConcurrently(spec.segment_count(), spec.segment_count(),
+                  [&](size_t segment) { status.Update(ReplaySegment(archive, spec, segment, pages)); });
+  HEXAD_RETURN_IF_ERROR(status);
+  return pages;
+}
+
 backup::BackupKey GetTestKey() { return backup::BackupKey::Parse(std::string(64, '7')).value(); }
 
 backup::ArchiverOptions CreateSmallArchiverOptions() {
@@ -37,7 +49,8 @@ backup::ArchiverOptions CreateSmallArchiverOptions() {
           .request_timeout = 300ms,
           .merge_fan_in = 3,
           .min_snapshot_log_bytes = 256 << 10,
-          .max_collection_period = 2s};
+          .max_collection_period = 2s,
+          .reserve_bytes = 32 << 10};
 }
 
 ArchivedCluster::ArchivedCluster(uint64_t seed, ClusterConfiguration configuration, backup::ArchiverOptions options,
@@ -89,12 +102,15 @@ void ArchivedCluster::Run(const std::function<void()>& script) {
   cluster_->GetSimulator().RunFiber([&](Environment&) {
     Spawn([this] {
       for (;; Sleep(20ms)) {
-        const Machine* writer = cluster_->FindWriter();
+        Machine* writer = cluster_->FindWriter();
         if (writer == nullptr) continue;
+        const Clock& clock = writer->GetEnvironment().GetClock();
         const absl::StatusOr<pb::ServerStatus> status = operator_->FetchServerStatus(*writer);
         // The start of an epoch has no commit, and no time of its own.
-        if (status.ok() && Lsn::FromValue(status->durable_lsn()).GetCounter() != 0) {
-          durable_lsns_[GetWallTimeUs()] = Lsn::FromValue(status->durable_lsn());
+        if (status.ok() && Lsn::FromValue(status->durable_lsn()).GetCounter() != 0 &&
+            &clock == &writer->GetEnvironment().GetClock()) {
+          samples_.push_back(
+              {Lsn::FromValue(status->durable_lsn()), GetWallTimeUs(), clock.GetWallTime().time_since_epoch().count()});
         }
       }
     });
@@ -109,13 +125,32 @@ void ArchivedCluster::RunLoad(Duration duration) {
   }
 }
 
+void ArchivedCluster::SetClockOffset(Machine& machine, Duration offset) {
+  if (std::exchange(machine.GetOptions().wall_clock_offset, offset) != offset) machine.Restart();
+}
+
+void ArchivedCluster::FailOverToLaggingReplica() {
+  Machine* writer = cluster_->FindWriter();
+  if (writer == nullptr) return;
+  Machines followers = cluster_->GetControllers();
+  followers.insert(followers.end(), cluster_->GetServers().begin(), cluster_->GetServers().end());
+  cluster_->SetLinksBlocked({writer}, followers, true);
+  RunLoad(200ms);
+  writer->CutPower();
+  cluster_->SetLinksBlocked({writer}, followers, false);
+  if (cluster_->GetServers().size() > 1) operator_->RequireCommit();
+  writer->Restart();
+}
+
 void ArchivedCluster::RequireCurrentBackup() {
   const int64_t time_us = GetWallTimeUs();
   operator_->RequireCondition([&] {
     std::string problems;
     for (const Machine* controller : cluster_->GetControllers()) {
       const backup::ArchiverStatus status = GetStatus(*controller);
-      if (status.latest_time_us >= time_us) return absl::OkStatus();
+      if (status.latest_time_us >= time_us && status.latest_time_us <= GetWallTimeUs() && !status.is_store_damaged) {
+        return absl::OkStatus();
+      }
       problems += fmt::format("; {}: {}", controller->name, status.problem);
     }
     return absl::UnavailableError("the backup is behind" + problems);
@@ -138,18 +173,35 @@ PageContents ArchivedCluster::ComputePages(Lsn lsn) {
   return pages;
 }
 
-void ArchivedCluster::CheckTime(int64_t time_us, Lsn lsn) {
-  if (const auto later = durable_lsns_.upper_bound(time_us); later != durable_lsns_.begin()) {
-    HEXAD_CHECK(lsn >= std::prev(later)->second, "the restore to {} ends at LSN {}, but {} was durable",
-                backup::FormatTime(time_us), lsn, std::prev(later)->second);
+void ArchivedCluster::CheckTime(const pb::Catalog& catalog, int64_t time_us, Lsn lsn) {
+  // A later writer whose clock is behind gives the same times to other commits.
+  uint64_t end_lsn = UINT64_MAX;
+  if (std::ranges::any_of(samples_, [](const Sample& each) { return each.writer_time_us != each.true_time_us; })) {
+    const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
+    end_lsn =
+        std::ranges::find_if(ranges, [&](const auto& range) { return range.last.lsn() >= lsn.GetValue(); })->last.lsn();
+  }
+  for (const Sample& sample : samples_) {
+    HEXAD_CHECK(sample.writer_time_us > time_us || sample.durable_lsn <= lsn || sample.durable_lsn.GetValue() > end_lsn,
+                "the restore to {} ends at LSN {}, but {} was durable", backup::FormatTime(time_us), lsn,
+                sample.durable_lsn);
   }
   const std::map<Lsn, WallTime>& append_times = cluster_->GetShadowLog().GetAppendTimes();
   const auto transaction = append_times.find(lsn);
-  if (transaction == append_times.end() || transaction->second.time_since_epoch().count() <= time_us) return;
-  // Only a later writer supplies redo without a seal time.
-  HEXAD_CHECK(lsn.GetEpoch() < cluster_->ReadVolume().volume->volume_epoch().epoch(),
+  HEXAD_CHECK(transaction == append_times.end() || transaction->second.time_since_epoch().count() <= time_us,
               "the restore to {} has the later commit at LSN {}", backup::FormatTime(time_us), lsn);
-  RecordProbe("backup.restored_later_commit");
+}
+
+void ArchivedCluster::CheckHorizon(const pb::Catalog& catalog) {
+  const Lsn horizon = Lsn::FromValue(backup::FindHorizon(catalog).lsn());
+  // A jump of a clock may use the time that the collector has not counted, and the monotonic clocks drift.
+  const Duration min_age =
+      options_.retention - std::min(options_.retention / 8, options_.max_collection_period) - 100ms;
+  for (const Sample& sample : samples_) {
+    HEXAD_CHECK(sample.durable_lsn >= horizon || (GetWallTimeUs() - sample.true_time_us) * 1us >= min_age,
+                "LSN {} has expired, and was the durable one at {}", sample.durable_lsn,
+                backup::FormatTime(sample.true_time_us));
+  }
 }
 
 absl::StatusOr<ExpectedRestore> ArchivedCluster::CheckRestore(const backup::RestoreTarget& target) {
@@ -158,11 +210,8 @@ absl::StatusOr<ExpectedRestore> ArchivedCluster::CheckRestore(const backup::Rest
   HEXAD_ASSIGN_OR_RETURN(restore.spec, backup::ResolveRestore(archive, target));
   const Lsn lsn = Lsn::FromValue(restore.spec.target().lsn());
   HEXAD_CHECK(lsn <= target.lsn.value_or(lsn));
-  if (target.time_us) CheckTime(*target.time_us, lsn);
-  absl::Status status;
-  RunConcurrently(restore.spec.segment_count(), restore.spec.segment_count(),
-                  [&](size_t segment) { status.Update(ReplaySegment(archive, segment, lsn, restore.pages)); });
-  HEXAD_RETURN_IF_ERROR(status);
+  if (target.time_us) CheckTime(archive.GetCatalog(), *target.time_us, lsn);
+  HEXAD_ASSIGN_OR_RETURN(restore.pages, ReplayPages(archive, restore.spec));
 
   const PageContents expected_pages = ComputePages(lsn);
   for (const auto& [id, bytes] : expected_pages) {
@@ -184,29 +233,45 @@ absl::StatusOr<ExpectedRestore> ArchivedCluster::CheckRestore(const backup::Rest
 
 void ArchivedCluster::CheckRandomRestores(size_t count) {
   Random& random = cluster_->GetSimulator().GetRandom();
-  std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(OpenArchive().GetCatalog());
+  const pb::Catalog catalog = OpenArchive().GetCatalog();
+  CheckHorizon(catalog);
+  std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
   HEXAD_CHECK(!ranges.empty(), "the backup has no restorable point");
-  std::vector<backup::RestoreTarget> targets;
-  for (const auto& [first, last] : ranges) {
-    targets.push_back({.time_us = first.time_us()});
-    targets.push_back({.time_us = last.time_us()});
+  const auto check_target = [&](const backup::RestorableRange& range, const backup::RestoreTarget& target) {
+    absl::StatusOr<ExpectedRestore> restore = CheckRestore(target);
+    if (restore.ok()) return restore;
+    // Retention and the writer continue during the checks.
+    const pb::Catalog current_catalog = OpenArchive().GetCatalog();
+    const pb::LogPoint horizon = backup::FindHorizon(current_catalog);
+    const bool is_expired = horizon.lsn() >= range.last.lsn() ||
+                            (horizon.lsn() > range.first.lsn() && (target.lsn ? target.lsn->GetValue() < horizon.lsn()
+                                                                              : *target.time_us < horizon.time_us()));
+    const auto has_target = [&](const auto& overlap) {
+      return target.time_us && overlap.first <= *target.time_us && *target.time_us <= overlap.second;
+    };
+    HEXAD_CHECK(
+        is_expired || std::ranges::any_of(backup::ListTimeOverlaps(ranges), has_target) ||
+            std::ranges::any_of(backup::ListTimeOverlaps(backup::ListRestorableRanges(current_catalog)), has_target),
+        "cannot restore to {} or LSN {}: {}", backup::FormatTime(target.time_us.value_or(0)),
+        target.lsn.value_or(Lsn()), GetMessage(restore.status()));
+    return restore;
+  };
+  const auto check_lsn = [&](const backup::RestorableRange& range, uint64_t lsn) {
+    const absl::StatusOr<ExpectedRestore> restore = check_target(range, {.lsn = Lsn::FromValue(lsn)});
+    HEXAD_CHECK(!restore.ok() || restore->spec.target().lsn() == lsn);
+  };
+  const auto check_time = [&](const backup::RestorableRange& range, int64_t time_us) {
+    const absl::StatusOr<ExpectedRestore> restore = check_target(range, {.time_us = time_us});
+    if (restore.ok() && random.DrawBoolean(0.2)) check_lsn(range, restore->spec.target().lsn());
+  };
+  for (const backup::RestorableRange& range : ranges) {
+    check_lsn(range, range.first.lsn());
+    check_time(range, range.first.time_us());
+    check_time(range, range.last.time_us());
   }
   while (count-- > 0) {
-    const auto& [first, last] = random.DrawElement(ranges);
-    targets.push_back({.time_us = random.DrawInteger(first.time_us(), last.time_us())});
-  }
-  for (const backup::RestoreTarget& target : targets) {
-    absl::StatusOr<ExpectedRestore> restore = CheckRestore(target);
-    int64_t time_us = *target.time_us;
-    if (restore.ok() && random.DrawBoolean(0.2)) {
-      const pb::LogPoint point = restore->spec.target();
-      time_us = point.time_us();
-      restore = CheckRestore({.lsn = Lsn::FromValue(point.lsn())});
-      HEXAD_CHECK(!restore.ok() || restore->spec.target().lsn() == point.lsn());
-    }
-    // Retention continues during the checks.
-    HEXAD_CHECK(restore.ok() || time_us < OpenArchive().GetCatalog().horizon_us(), "cannot restore to {}: {}",
-                backup::FormatTime(time_us), GetMessage(restore.status()));
+    const backup::RestorableRange& range = random.DrawElement(ranges);
+    check_time(range, random.DrawInteger(range.first.time_us(), range.last.time_us()));
   }
 }
 

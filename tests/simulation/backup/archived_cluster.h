@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "backup/archiver/archiver.h"
+#include "backup/restorable_ranges.h"
 #include "backup/restore/restore_target.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/simulated_object_store.h"
@@ -25,6 +26,9 @@ struct ExpectedRestore {
   PageContents pages;
 };
 
+// Computes the pages of a restore without a cluster. Suspends.
+absl::StatusOr<PageContents> ReplayPages(const backup::Archive& archive, const pb::RestoreSpec& spec);
+
 // A cluster with an archiver in each controller. Its methods are for a fiber of the test machine. Those that check or
 // require something abort the simulation otherwise.
 class ArchivedCluster {
@@ -34,7 +38,8 @@ class ArchivedCluster {
 
   SimulatedCluster& GetCluster() { return *cluster_; }
   ClusterOperator& GetOperator() { return *operator_; }
-  // Applies to controllers that start later.
+  // These apply to controllers that start later.
+  void SetRetention(Duration retention) { options_.retention = retention; }
   void SetArchiversEnabled(bool is_enabled) { are_archivers_enabled_ = is_enabled; }
   [[nodiscard]] backup::ArchiverStatus GetStatus(const Machine& controller) const;
   // Null if no running archiver is active.
@@ -45,7 +50,11 @@ class ArchivedCluster {
   // Runs `script` on the test machine, and meanwhile samples the writer's durable LSN for CheckRestore.
   void Run(const std::function<void()>& script);
   void RunLoad(Duration duration);
-  // Until the time of the call is restorable.
+  // Restarts the machine with a wall clock that is wrong by `offset`.
+  static void SetClockOffset(Machine& machine, Duration offset);
+  // Kills the writer once it has acknowledged commits that no other server or archiver has received.
+  void FailOverToLaggingReplica();
+  // Until the time of the call is restorable, and the store lacks no object. The writer's clock must be right.
   void RequireCurrentBackup();
 
   // Refreshed, if the store answers.
@@ -54,13 +63,15 @@ class ArchivedCluster {
   // Replays every segment without a cluster. The result must be the log's prefix, and cover what was durable at the
   // target's time. Returns the error of a backup that does not give one.
   absl::StatusOr<ExpectedRestore> CheckRestore(const backup::RestoreTarget& target);
-  // The same for both ends of each restorable range, and for `count` random times and LSNs. None may fail.
+  // The same for both ends of each restorable range, and for `count` random times and LSNs. None may fail,
+  // unless it has expired or is reported as ambiguous. Nothing may have expired early.
   void CheckRandomRestores(size_t count);
 
  private:
   void StartArchiver(Environment& environment, metadata::ClusterStore& cluster_store,
                      const controller::ControllerOptions& controller);
-  void CheckTime(int64_t time_us, Lsn lsn);
+  void CheckTime(const pb::Catalog& catalog, int64_t time_us, Lsn lsn);
+  void CheckHorizon(const pb::Catalog& catalog);
 
   backup::ArchiverOptions options_;
   SimulatedObjectStore& store_;
@@ -69,8 +80,13 @@ class ArchivedCluster {
   std::unique_ptr<ClusterOperator> operator_;
   // Of each controller's latest process.
   std::map<std::string, backup::Archiver*> archivers_;
-  // By the time at which the reply had arrived.
-  std::map<int64_t, Lsn> durable_lsns_;
+  struct Sample {
+    Lsn durable_lsn;
+    // When the reply had arrived.
+    int64_t true_time_us = 0;
+    int64_t writer_time_us = 0;
+  };
+  std::vector<Sample> samples_;
 };
 
 }  // namespace hexad::simulation

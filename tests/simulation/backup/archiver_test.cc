@@ -369,13 +369,13 @@ TEST_F(ArchiverTest, RetentionKeepsThePinnedTargetUntilThePinExpires) {
   options.retention = 2s;
   RunScript([&] {
     const pb::LogPoint target = source->CheckRestore({}).value().spec.target();
-    const backup::RestorePin pin{target.time_us(), target.time_us() + 10'000'000};
+    const backup::RestorePin pin{target.retention_time_us(), target.retention_time_us() + 10'000'000};
     ASSERT_TRUE(source->OpenArchive().GetStore().WriteObject(pin.FormatName(1), {}).ok());
     const auto plan_segment = [&] {
       return backup::PlanSegment(source->OpenArchive().GetCatalog(), 0, Lsn::FromValue(target.lsn())).status();
     };
     source->RunLoad(8s);
-    EXPECT_GT(source->OpenArchive().GetCatalog().horizon_us(), target.time_us());
+    EXPECT_GT(source->OpenArchive().GetCatalog().horizon().time_us(), target.time_us());
     EXPECT_TRUE(plan_segment().ok());
     source->RunLoad(5s);
     EXPECT_TRUE(absl::IsOutOfRange(plan_segment()));
@@ -397,7 +397,7 @@ TEST_F(ArchiverTest, CollectionKeepsTheOldLayerOfANewSnapshot) {
     const pb::SortedRun base_layer = get_base_layer();
     const int64_t time_us = ArchivedCluster::GetWallTimeUs();
     Sleep(3 * options.retention);
-    ASSERT_GT(source->OpenArchive().GetCatalog().horizon_us(), time_us);
+    ASSERT_GT(source->OpenArchive().GetCatalog().horizon().time_us(), time_us);
     ASSERT_EQ(get_base_layer().id(), base_layer.id());
     source->CheckRandomRestores(3);
   });
@@ -457,6 +457,185 @@ TEST_F(ArchiverTest, RestoresTheUsersOfTheTargetsTime) {
     for (int step = 0; step < 3; ++step) {
       EXPECT_EQ(source->CheckRestore({.time_us = times_us[step]}).value().spec.users_size(), step % 2);
     }
+  });
+}
+
+TEST_F(ArchiverTest, DatesEachChangeOfUsersThatNoArchiverSaw) {
+  RunScript([&] {
+    GetCluster().GetWorkload().SetWritesEnabled(false);
+    for (const bool has_commits : {false, true}) {
+      for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
+      GetCluster().GetWorkload().SetWritesEnabled(has_commits);
+      pb::User user;
+      user.set_name("ada");
+      std::vector<std::pair<int64_t, std::string>> expected_verifiers;
+      for (const std::string verifier : {"first", "second", ""}) {
+        user.set_scram_verifier(verifier);
+        metadata::ClusterStore& etcd = GetCluster().GetStore();
+        ASSERT_TRUE((verifier.empty()      ? etcd.RemoveUser("ada", kNoDeadline)
+                     : verifier == "first" ? etcd.CreateUser(user, kNoDeadline)
+                                           : etcd.SaveUser(user, kNoDeadline))
+                        .ok());
+        Sleep(1ms);
+        expected_verifiers.emplace_back(ArchivedCluster::GetWallTimeUs(), verifier);
+        Sleep(1s);
+        expected_verifiers.emplace_back(ArchivedCluster::GetWallTimeUs() - 300'000, verifier);
+      }
+      for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
+      source->RequireCurrentBackup();
+      for (const auto& [time_us, verifier] : expected_verifiers) {
+        const pb::RestoreSpec spec = source->CheckRestore({.time_us = time_us}).value().spec;
+        EXPECT_EQ(spec.users().empty() ? "" : spec.users(0).scram_verifier(), verifier) << has_commits;
+      }
+    }
+  });
+}
+
+TEST_F(ArchiverTest, RefusesTheTimesOfCommitsThatASuccessorReadFromTheNodes) {
+  RunScript([&] {
+    const int64_t lag_time_us = ArchivedCluster::GetWallTimeUs() + 50'000;
+    source->FailOverToLaggingReplica();
+    source->RequireCurrentBackup();
+    EXPECT_EQ(source->GetProbeCount("backup.gap"), 0);
+    EXPECT_EQ(source->GetStatus(*source->FindActiveArchiver()).gap_count, 1);
+    EXPECT_TRUE(absl::IsOutOfRange(source->CheckRestore({.time_us = lag_time_us}).status()));
+    source->CheckRandomRestores(20);
+  });
+}
+
+// The parameter is the error of the clocks, in seconds.
+class WrongClockTest : public ArchiverTest, public testing::WithParamInterface<int64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Offsets, WrongClockTest, testing::Values(-8 * 86'400, -1800, -8, -1, 1, 8, 1800, 8 * 86'400));
+
+TEST_P(WrongClockTest, TimeOfARightClockRestoresExactlyOrIsReportedAsAmbiguous) {
+  options.retention = 1min;
+  RunScript([&] {
+    std::map<int64_t, uint64_t> lsns_by_time;
+    const auto record_targets = [&] {
+      for (int count = 0; count < 20; ++count) {
+        source->RunLoad(400ms);
+        GetCluster().GetWorkload().SetWritesEnabled(false);
+        Sleep(100ms);
+        lsns_by_time[ArchivedCluster::GetWallTimeUs()] =
+            GetCluster().GetShadowLog().GetAppendTimes().rbegin()->first.GetValue();
+        GetCluster().GetWorkload().SetWritesEnabled(true);
+      }
+      source->RequireCurrentBackup();
+    };
+    const auto set_offsets = [&](Duration offset) {
+      for (const Machines& machines : {GetCluster().GetControllers(), GetCluster().GetServers()}) {
+        for (Machine* machine : machines) {
+          ArchivedCluster::SetClockOffset(*machine, offset);
+          source->GetOperator().RequireCommit();
+          Sleep(300ms);
+        }
+      }
+    };
+    record_targets();
+    set_offsets(GetParam() * 1s);
+    source->RunLoad(1s);
+    set_offsets(0s);
+    record_targets();
+    const auto overlaps = backup::ListTimeOverlaps(backup::ListRestorableRanges(source->OpenArchive().GetCatalog()));
+    size_t refused_count = 0;
+    for (const auto& [time_us, lsn] : lsns_by_time) {
+      const absl::StatusOr<ExpectedRestore> restore = source->CheckRestore({.time_us = time_us});
+      const auto has_time = [&](const auto& overlap) { return overlap.first <= time_us && time_us <= overlap.second; };
+      ASSERT_EQ(restore.ok(), std::ranges::none_of(overlaps, has_time)) << restore.status();
+      refused_count += restore.ok() ? 0 : 1;
+      if (!restore.ok()) continue;
+      EXPECT_EQ(std::prev(GetCluster().GetShadowLog().GetAppendTimes().upper_bound(
+                              Lsn::FromValue(restore->spec.target().lsn())))
+                    ->first.GetValue(),
+                lsn);
+    }
+    // Only the times that the wrong clocks have shown.
+    EXPECT_LE(refused_count, std::abs(GetParam()) > 60 ? 0 : 12);
+    source->CheckRandomRestores(10);
+  });
+}
+
+TEST_F(ArchiverTest, WaitsForAStoreThatHasBeenReplacedAndLosesNothingWhenItReturns) {
+  options.max_collection_period = 10s;
+  RunScript([&] {
+    const auto objects = std::exchange(store.objects, {});
+    source->RunLoad(1s);
+    for (const Machine* controller : GetCluster().GetControllers()) {
+      const backup::ArchiverStatus status = source->GetStatus(*controller);
+      EXPECT_TRUE(status.is_store_damaged && status.latest_time_us == 0) << status.problem;
+    }
+    // etcd tells a new process that the store is behind.
+    GetCluster().GetControllers().front()->Restart();
+    source->RunLoad(3s);
+    EXPECT_TRUE(store.objects.empty());
+    store.objects = objects;
+    source->RequireCurrentBackup();
+    EXPECT_EQ(CountRanges(), 1);
+    source->CheckRandomRestores(5);
+  });
+}
+
+TEST_F(ArchiverTest, ContinuesAfterALogObjectThatIsMissingOrDamagedAtARestart) {
+  options.max_collection_period = 3s;
+  RunScript([&] {
+    for (const auto& [distance, is_damaged] : {std::pair{1, false}, {0, false}, {1, true}, {0, true}}) {
+      source->RunLoad(1s);
+      const backup::RestoreTarget target{.lsn = Lsn::FromValue(source->CheckRestore({}).value().spec.target().lsn())};
+      source->RunLoad(1s);
+      for (Machine* controller : GetCluster().GetControllers()) controller->Kill();
+      const backup::Archive archive = source->OpenArchive();
+      const std::string name =
+          archive.GetStore().GetDirectory() + backup::FormatLogName(archive.GetCatalog().log_number() - distance);
+      store.objects.at(name).resize(50);
+      if (!is_damaged) store.objects.erase(name);
+      for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
+      source->RunLoad(12s);
+      source->RequireCurrentBackup();
+      EXPECT_TRUE(source->CheckRestore(target).ok());
+      EXPECT_TRUE(source->CheckRestore({}).ok());
+    }
+    EXPECT_GT(source->GetProbeCount("backup.damage_skipped"), 0);
+  });
+}
+
+TEST_F(ArchiverTest, StatusOmitsThePointsOfAMissingRunFromItsDiscovery) {
+  RunScript([&] {
+    const int64_t earliest_time_us = source->GetStatus(*source->FindActiveArchiver()).earliest_time_us;
+    const pb::SortedRun layer = source->OpenArchive().GetCatalog().segments(0).snapshots().rbegin()->layers(0);
+    auto object =
+        store.objects.extract(source->OpenArchive().GetStore().GetDirectory() + backup::FormatObjectName(layer, 0));
+    ASSERT_TRUE(WaitUntil([&] { return source->GetProbeCount("backup.object_missing") > 0; }, 10s));
+    Sleep(4 * options.write_period);
+    for (const Machine* controller : GetCluster().GetControllers()) {
+      EXPECT_TRUE(source->GetStatus(*controller).is_store_damaged);
+      EXPECT_NE(source->GetStatus(*controller).earliest_time_us, earliest_time_us);
+    }
+    store.objects.insert(std::move(object));
+    source->RequireCurrentBackup();
+    EXPECT_EQ(backup::ListRestorableRanges(source->OpenArchive().GetCatalog()).front().first.time_us(),
+              earliest_time_us);
+  });
+}
+
+TEST_F(ArchiverTest, FullStoreFreesWhatALowerRetentionHasExpired) {
+  // The log expires only once every segment has a later snapshot, which an idle one gets after half of this.
+  options.retention = 24s;
+  options.min_snapshot_log_bytes = 64 << 10;
+  RunScript([&] {
+    source->RunLoad(15s);
+    const uint64_t capacity_bytes = store.options.capacity_bytes = store.CountBytes();
+    // The objects that merges and snapshots have replaced make space first.
+    while (source->GetStatus(*GetCluster().GetControllers().front()).stall_duration < 5s) source->RunLoad(1s);
+    for (const Machine* controller : GetCluster().GetControllers()) {
+      EXPECT_THAT(source->GetStatus(*controller).problem, HasSubstr("is full"));
+    }
+    source->SetRetention(2s);
+    for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
+    source->RequireCurrentBackup();
+    source->RunLoad(5s);
+    EXPECT_LT(store.CountBytes(), capacity_bytes / 2);
+    source->CheckRandomRestores(5);
   });
 }
 

@@ -35,11 +35,60 @@ void DisturbStore(Random& random, ObjectStoreOptions& options, uint64_t size_byt
   if (random.DrawBoolean(0.1)) options.capacity_bytes = size_bytes + (8 << 10);
 }
 
-ExpectedRestore RunSource(Random& random, SimulatedObjectStore& store) {
+void LoseObjects(Random& random, SimulatedObjectStore& store) {
+  const double probability = random.DrawChoice({0.03, 0.3, 1.0});
+  const std::string pattern = random.DrawChoice<std::string>({"/", "/log/", "/runs/", "/catalogs/"});
+  std::erase_if(store.objects, [&](const auto& object) {
+    return object.first.find(pattern) != std::string::npos && random.DrawBoolean(probability);
+  });
+}
+
+// Wrong clocks, successors that lack acknowledged commits, and lost objects. Returns true if objects were lost.
+bool InjectBackupFaults(Random& random, ArchivedCluster& source, SimulatedObjectStore& store) {
+  Machines machines = source.GetCluster().GetServers();
+  machines.insert(machines.end(), source.GetCluster().GetControllers().begin(),
+                  source.GetCluster().GetControllers().end());
+  bool has_lost_objects = false;
+  for (int64_t count = random.DrawInteger(1, 5); count > 0; --count) {
+    Machine* writer = source.GetCluster().FindWriter();
+    const int64_t kind = random.DrawInteger(0, 3);
+    if (kind == 0) {
+      source.FailOverToLaggingReplica();
+    } else if (kind == 1) {
+      LoseObjects(random, store);
+      has_lost_objects = true;
+    } else {
+      const Duration offset = random.DrawChoice<Duration>({300ms, 3s, 30min, 8 * 24h}) * random.DrawChoice({-1, 1});
+      for (Machine* machine : machines) {
+        if (machine == writer || random.DrawBoolean(0.7)) ArchivedCluster::SetClockOffset(*machine, offset);
+      }
+    }
+    source.GetOperator().RequireCommit();
+    source.RunLoad(random.DrawDuration(100ms, 2s));
+  }
+  for (Machine* machine : machines) ArchivedCluster::SetClockOffset(*machine, 0s);
+  source.GetOperator().RequireCommit();
+  // Until then, a time from a clock that was ahead could pass for a current one.
+  Sleep(3s);
+  return has_lost_objects;
+}
+
+// The archivers find a lost object only in their next collection.
+void RequireIntactStore(ArchivedCluster& source) {
+  source.GetOperator().RequireCondition([&] {
+    backup::Archive archive = source.OpenArchive();
+    HEXAD_RETURN_IF_ERROR(archive.Refresh());
+    HEXAD_ASSIGN_OR_RETURN(const auto missing_runs, backup::FindMissingRuns(archive.GetStore(), archive.GetCatalog()));
+    return missing_runs.empty() ? absl::OkStatus() : missing_runs.begin()->second;
+  });
+}
+
+ExpectedRestore RunSource(Random& random, SimulatedObjectStore& store, bool has_backup_faults) {
   ArchivedCluster source(random.DrawBits(), DrawConfiguration(random), DrawArchiverOptions(random), store);
   FaultContext context(source.GetCluster(), source.GetOperator());
   FaultSchedule schedule(context);
   bool has_store_faults = false;
+  bool has_lost_objects = false;
   ExpectedRestore restore;
   source.Run([&] {
     Spawn([&] {
@@ -53,9 +102,14 @@ ExpectedRestore RunSource(Random& random, SimulatedObjectStore& store) {
       has_store_faults = random.DrawBoolean(0.6);
       schedule.InjectFaults(random.DrawDuration(1s, 4s));
       context.EndFaults();
+      if (has_backup_faults) {
+        source.GetOperator().RequireCommit();
+        has_lost_objects |= InjectBackupFaults(random, source, store);
+      }
       has_store_faults = false;
       store.options = {};
       source.GetOperator().RequireCommit();
+      if (has_lost_objects) RequireIntactStore(source);
       source.RequireCurrentBackup();
       source.CheckRandomRestores(4);
     }
@@ -63,7 +117,8 @@ ExpectedRestore RunSource(Random& random, SimulatedObjectStore& store) {
     const backup::VerificationResult result = backup::VerifyArchive(archive, [](const std::string&) {}).value();
     HEXAD_CHECK(result.problems.empty(), "{}", fmt::join(result.problems, "; "));
     restore = source.CheckRestore({}).value();
-    HEXAD_CHECK(source.GetProbeCount("backup.object_missing") == 0, "a collection has deleted a used object");
+    HEXAD_CHECK(has_lost_objects || source.GetProbeCount("backup.object_missing") == 0,
+                "a collection has deleted a used object");
   });
   if (std::getenv("HEXAD_BACKUP_SEEDS") != nullptr) {
     for (const auto& [name, count] : source.GetCluster().GetSimulator().GetProbeCounts()) {
@@ -100,9 +155,15 @@ class BackupUnderFaults : public testing::TestWithParam<uint64_t> {};
 TEST_P(BackupUnderFaults, RestoresAPrefixOfTheLog) {
   Random random(GetParam());
   SimulatedObjectStore store(random.DrawBits());
-  ExpectedRestore expected = RunSource(random, store);
+  ExpectedRestore expected = RunSource(random, store, /*has_backup_faults=*/false);
   EXPECT_FALSE(expected.pages.empty());
   RunRestore(random, store, std::move(expected));
+}
+
+TEST_P(BackupUnderFaults, SurvivesWrongClocksLaggingSuccessorsAndLostObjects) {
+  Random random(GetParam());
+  SimulatedObjectStore store(random.DrawBits());
+  EXPECT_FALSE(RunSource(random, store, /*has_backup_faults=*/true).pages.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderFaults, testing::ValuesIn(ListSeeds("HEXAD_BACKUP_SEEDS", 20)),

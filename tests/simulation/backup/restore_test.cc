@@ -84,6 +84,29 @@ TEST_F(RestoreTest, ResumesAfterAPowerLossEverywhereAndWithANodeDown) {
   });
 }
 
+TEST_F(RestoreTest, CreatesTheVolumeOfItsSpecAndRefusesTheEtcdOfAnotherRestore) {
+  CreateBackup();
+  expected.spec.set_volume_id(41);
+  pb::RestoreSpec other_spec = expected.spec;
+  other_spec.set_volume_id(43);
+  store.options.is_available = false;
+  RestoredCluster restored(2, CreateSmallConfiguration(), store, expected);
+  restored.Run([&] {
+    metadata::ClusterStore& etcd = restored.GetCluster().GetStore();
+    const auto check_identities = [&] {
+      EXPECT_TRUE(backup::CheckRestoreIdentity(etcd, expected.spec, /*should_claim=*/true).ok());
+      EXPECT_TRUE(absl::IsFailedPrecondition(backup::CheckRestoreIdentity(etcd, other_spec, /*should_claim=*/true)));
+    };
+    Sleep(2s);
+    ASSERT_FALSE(restored.GetCluster().ReadVolume().volume);
+    check_identities();
+    store.options = {};
+    restored.RequirePages();
+    EXPECT_EQ(restored.GetCluster().ReadVolume().volume->volume_id(), 41);
+    check_identities();
+  });
+}
+
 TEST_F(RestoreTest, CreatesNoVolumeUntilAMissingObjectIsBack) {
   std::string name;
   CreateBackup([&](ArchivedCluster& source) {

@@ -14,8 +14,6 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
-constexpr WallTime kNow(1000s);
-
 // One transaction, as a chunk of segment 0 and, unless `time_us` is 0, its seal time.
 std::string EncodeBatch(uint64_t first_counter, uint64_t last_counter, int64_t time_us) {
   ChunkBuilder builder;
@@ -31,7 +29,7 @@ std::string EncodeBatch(uint64_t first_counter, uint64_t last_counter, int64_t t
 // Encodes the counters in (begin, end] after a head at `head_counter` and 100 us. Returns each point's counter and
 // time.
 absl::StatusOr<std::map<uint64_t, int64_t>> EncodePoints(uint64_t head_counter, uint64_t begin, uint64_t end,
-                                                         const std::string& chunks) {
+                                                         const std::string& chunks, pb::LogEntry* log_entry = nullptr) {
   simulation::SimulatedObjectStore objects;
   const ArchiveStore store(objects, BackupKey::Parse(BackupKey::GenerateText()).value(), "");
   const std::vector pieces{std::make_shared<const LogPiece>(LogPiece{Lsn(2, begin), Lsn(2, end), chunks})};
@@ -40,8 +38,9 @@ absl::StatusOr<std::map<uint64_t, int64_t>> EncodePoints(uint64_t head_counter, 
   head.set_time_us(100);
   ObjectContents contents;
   absl::Status status;
-  simulation::RunSimulated([&](Environment&) { status = EncodeLogRun(store, 1, pieces, head, kNow, contents); });
+  simulation::RunSimulated([&](Environment&) { status = EncodeLogRun(store, 1, pieces, head, contents); });
   HEXAD_RETURN_IF_ERROR(status);
+  if (log_entry != nullptr) *log_entry = contents.header.log_entry();
   std::string buffer;
   std::vector<RunEntry> entries;
   HEXAD_RETURN_IF_ERROR(DecodeBlock(contents.blocks.at(0), buffer, entries));
@@ -55,7 +54,7 @@ absl::StatusOr<std::map<uint64_t, int64_t>> EncodePoints(uint64_t head_counter, 
 
 TEST(LogEncoder, OmitsArchivedAndRepeatedRecords) {
   const std::string chunks = EncodeBatch(1, 2, 90) + EncodeBatch(3, 4, 200) + EncodeBatch(1, 6, 0);
-  EXPECT_THAT(EncodePoints(2, 0, 6, chunks).value(), ElementsAre(Pair(4, 200), Pair(6, 201)));
+  EXPECT_THAT(EncodePoints(2, 0, 6, chunks).value(), ElementsAre(Pair(4, 200), Pair(6, 0)));
 }
 
 TEST(LogEncoder, RefusesRedoThatLacksARecord) {
@@ -63,14 +62,37 @@ TEST(LogEncoder, RefusesRedoThatLacksARecord) {
   EXPECT_TRUE(absl::IsDataLoss(EncodePoints(0, 0, Lsn::kMaxCounter, EncodeBatch(1, 2, 200)).status()));
 }
 
-TEST(LogEncoder, BoundsTheTimesOfAClockThatJumps) {
-  const std::string chunks = EncodeBatch(1, 1, 50) + EncodeBatch(2, 2, INT64_MAX);
-  EXPECT_THAT(EncodePoints(0, 0, 2, chunks).value(), ElementsAre(Pair(1, 100), Pair(2, (1000s + 1h) / 1us)));
+std::vector<std::pair<uint64_t, uint64_t>> ListCounters(const google::protobuf::RepeatedPtrField<pb::LogSpan>& spans) {
+  std::vector<std::pair<uint64_t, uint64_t>> counters;
+  for (const pb::LogSpan& span : spans) {
+    counters.emplace_back(Lsn::FromValue(span.before().lsn()).GetCounter(),
+                          Lsn::FromValue(span.after().lsn()).GetCounter());
+  }
+  return counters;
+}
+
+TEST(LogEncoder, KeepsTheSealTimesOfAClockThatJumps) {
+  const std::string chunks = EncodeBatch(2, 2, 50) + EncodeBatch(3, 3, INT64_MAX) + EncodeBatch(4, 4, 60);
+  pb::LogEntry entry;
+  EXPECT_THAT(EncodePoints(1, 1, 4, chunks, &entry).value(), ElementsAre(Pair(2, 50), Pair(3, INT64_MAX), Pair(4, 60)));
+  EXPECT_THAT(ListCounters(entry.untimed_spans()), ElementsAre(Pair(1, 2), Pair(3, 4)));
+  EXPECT_THAT(ListCounters(entry.idle_spans()), ElementsAre(Pair(2, 3)));
+}
+
+TEST(LogEncoder, RecordsEverySpanWithoutSealTimes) {
+  const std::string chunks = EncodeBatch(2, 2, 0) + EncodeBatch(3, 3, 0) + EncodeBatch(4, 4, 200) +
+                             EncodeBatch(5, 5, 300) + EncodeBatch(6, 6, 0);
+  pb::LogEntry entry;
+  EXPECT_THAT(EncodePoints(1, 1, 6, chunks, &entry).value(),
+              ElementsAre(Pair(2, 0), Pair(3, 0), Pair(4, 200), Pair(5, 300), Pair(6, 0)));
+  EXPECT_THAT(ListCounters(entry.untimed_spans()), ElementsAre(Pair(1, 4), Pair(5, 6)));
 }
 
 TEST(LogEncoder, GivesNoPointAfterAGapATimeWithinIt) {
   const std::string chunks = EncodeBatch(6, 6, 0) + EncodeBatch(7, 7, 900);
-  EXPECT_THAT(EncodePoints(2, 5, 7, chunks).value(), ElementsAre(Pair(6, 900), Pair(7, 900)));
+  pb::LogEntry entry;
+  EXPECT_THAT(EncodePoints(2, 5, 7, chunks, &entry).value(), ElementsAre(Pair(6, 0), Pair(7, 900)));
+  EXPECT_THAT(ListCounters(entry.untimed_spans()), ElementsAre(Pair(2, 7)));
 }
 
 TEST(RestoreTarget, ParsesTimesWithAnOffsetAndLsnsInBothForms) {
