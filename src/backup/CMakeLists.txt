@@ -27,8 +27,11 @@ hexad_add_library(backup_service
     restore/restore_target.cc
     restore/segment_replay.cc
     store/directory_store.cc
+    store/s3_client.cc
     store/s3_credentials.cc
+    store/s3_signature.cc
     store/s3_store.cc
     store/store_location.cc
+    store/timed_store.cc
   LIBRARIES hexad_backup hexad_storage hexad_volume)
 target_link_libraries(hexad_backup_service PRIVATE CURL::libcurl)

@@ -62,13 +62,13 @@ absl::StatusOr<ObjectStore*> OpenObjectStore(const StoreLocation& location) {
   if (url.bucket.empty()) return new DirectoryStore(url.path);
 
   StoreLocation settings = ApplyAwsVariables(location);
-  if (settings.region.empty()) settings.region = "us-east-1";
   if (!ConsistsOf(settings.region, "-_")) {
     return MakeError(absl::StatusCode::kInvalidArgument, "the S3 region {:?} is invalid", settings.region);
   }
-  if (settings.endpoint.empty()) settings.endpoint = fmt::format("https://s3.{}.amazonaws.com", settings.region);
-  while (settings.endpoint.ends_with('/')) settings.endpoint.pop_back();
-  HEXAD_RETURN_IF_ERROR(CheckEndpoint(settings.endpoint));
+  if (!settings.endpoint.empty()) {
+    while (settings.endpoint.ends_with('/')) settings.endpoint.pop_back();
+    HEXAD_RETURN_IF_ERROR(CheckEndpoint(settings.endpoint));
+  }
   return new S3Store({.endpoint = settings.endpoint,
                       .region = settings.region,
                       .bucket = url.bucket,

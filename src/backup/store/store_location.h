@@ -13,7 +13,7 @@ struct StoreLocation {
 
   // For S3. An empty one is taken from AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL, and is otherwise Amazon's.
   std::string endpoint;
-  // An empty one is taken from AWS_REGION or AWS_DEFAULT_REGION, and is otherwise us-east-1.
+  // An empty one is taken from AWS_REGION or AWS_DEFAULT_REGION, and is otherwise the one that S3 names.
   std::string region;
   // See LoadS3Credentials.
   std::string credentials_file;

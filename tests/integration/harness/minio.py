@@ -1,9 +1,13 @@
 """MinIO on loopback, as the S3 service of the backup tests."""
 
+import base64
 import fcntl
+import hashlib
+import hmac
 import os
 import shutil
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 
@@ -60,6 +64,28 @@ class Minio:
         except OSError:
             return False
         return True
+
+    def send_request(self, method: str, target: str, body: bytes = b"", headers: dict[str, str] | None = None) -> str:
+        """`target` is the path and the query, whose parameters are sorted. Returns the response's body."""
+        path, _, query = target.partition("?")
+        timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+        body_hash = hashlib.sha256(body).hexdigest()
+        headers = (headers or {}) | {
+            "content-md5": base64.b64encode(hashlib.md5(body).digest()).decode(),
+            "host": self.endpoint.removeprefix("http://"), "x-amz-content-sha256": body_hash, "x-amz-date": timestamp}
+        names = sorted(headers)
+        canonical_request = "\n".join([method, "/" + path, query, *(f"{name}:{headers[name]}" for name in names), "",
+                                       ";".join(names), body_hash])
+        scope = f"{timestamp[:8]}/us-east-1/s3/aws4_request"
+        request_hash = hashlib.sha256(canonical_request.encode()).hexdigest()
+        digest = f"AWS4{SECRET_ACCESS_KEY}".encode()
+        for text in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}"]:
+            digest = hmac.digest(digest, text.encode(), "sha256")
+        headers["authorization"] = (f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY_ID}/{scope}, "
+                                    f"SignedHeaders={';'.join(names)}, Signature={digest.hex()}")
+        request = urllib.request.Request(f"{self.endpoint}/{target}", body or None, headers, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+            return response.read().decode()
 
     def get_variables(self) -> dict[str, str]:
         return {"AWS_ENDPOINT_URL_S3": self.endpoint, "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID, "AWS_REGION": "us-east-1",
