@@ -92,8 +92,9 @@ groups:
         annotations: {summary: "{{ $labels.instance }} holds {{ $value }} pages to which a committed redo record did not apply."}
 
       - alert: HexadBackupBehind
-        # Each controller reports what it has last read from the store.
-        expr: min(hexad_backup_age_seconds) > 60
+        # Each controller reports what it has last read from the store. One that knows no restorable point, as after a
+        # restart without the store, reports its uptime, and so counts only if all are like that.
+        expr: (min(hexad_backup_age_seconds and hexad_backup_restorable == 1) or max(hexad_backup_age_seconds)) > 60
         labels: {severity: critical}
         annotations: {summary: "The latest restorable point is {{ $value | humanizeDuration }} old."}
 

@@ -5,6 +5,7 @@
 #include "backup/restore/archive_verifier.h"
 #include "cli/commands.h"
 #include "config/backup_files.h"
+#include "daemon/admin/status_report.h"
 #include "runtime/host/command_error.h"
 #include "runtime/host/progress.h"
 #include "runtime/host/units.h"
@@ -110,11 +111,13 @@ Json FetchBackupStatus(const ClusterDirectory& cluster, ClusterClient& client) {
   for (const char* key : {"earliest_time", "earliest_lsn", "latest_time", "latest_lsn", "gap_count", "size_bytes"})
     status[key] = nullptr;
   // First, so that the times from the store are as recent as they can be.
-  const std::optional<pb::ClusterStatus> controller = client.FetchControllerStatus(/*include_segments=*/false);
+  std::vector<std::string> names_without_backup;
+  const std::optional<pb::ClusterStatus> controller =
+      client.FetchControllerStatus(/*include_segments=*/false, &names_without_backup);
   const pb::ClusterStatus::Backup archiver = controller.value_or(pb::ClusterStatus()).backup();
-  status["problem"] = !controller              ? "no controller replies, so nothing is being archived"
-                      : !archiver.is_enabled() ? "the controllers have not been restarted with the [backup] table"
-                                               : archiver.problem();
+  status["problem"] = !controller                  ? "no controller replies, so nothing is being archived"
+                      : archiver.problem().empty() ? DescribeControllersWithoutBackup(names_without_backup)
+                                                   : archiver.problem();
   const absl::Status store_status = AddStoreStatus(cluster, client, status);
   if (store_status.ok()) return status;
   if (!archiver.is_enabled() && status["latest_time"].is_null()) ThrowIfError(store_status, "read the backup");

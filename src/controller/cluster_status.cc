@@ -516,8 +516,13 @@ void ExportStatusMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
                 "Voters of the log segment that take commits, of nine, or 0 without one.",
                 status.log_segment().live_voter_count());
   sink.AddGauge("hexad_backup_enabled", "1 if the cluster has a backup.", status.backup().is_enabled());
-  sink.AddGauge("hexad_backup_age_seconds", "Age of the latest restorable point, or 0 without a backup.",
-                status.backup().age_seconds());
+  if (status.backup().is_enabled()) {
+    sink.AddGauge("hexad_backup_age_seconds",
+                  "Age of the latest restorable point, or else of the controller's process.",
+                  status.backup().age_seconds());
+    sink.AddGauge("hexad_backup_restorable", "1 if this controller knows a restorable point.",
+                  !status.backup().latest_time().empty());
+  }
   sink.AddGauge("hexad_backup_gaps", "Periods within the retention that cannot be restored.",
                 status.backup().gap_count());
   sink.AddGauge("hexad_backup_spool_bytes", "Redo that awaits the backup's store.", status.backup().spool_bytes());

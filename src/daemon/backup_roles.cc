@@ -9,7 +9,7 @@ namespace hexad {
 namespace {
 
 constexpr Duration kFlushTimeout = 5s;
-// A problem that delays the latest point by less is not worth reporting.
+// A shorter delay of the latest point is reported only if the archiver has seen a failure.
 constexpr Duration kMaxNormalAge = 5s;
 
 backup::ObjectStore* OpenStore(backup::StoreLocation location, const ProcessDirectory& directory) {
@@ -27,6 +27,19 @@ std::optional<backup::StoreAccess> OpenDestination(const ClusterConfig& config, 
 backup::StoreAccess OpenSource(const pb::RestoreSpec& spec, const ProcessDirectory& directory) {
   return {OpenStore({spec.url(), spec.endpoint(), spec.region()}, directory),
           GetValueOrThrow(backup::BackupKey::Parse(spec.key_text()), "use " + directory.GetRestoreFile().string())};
+}
+
+// Why the latest point is old.
+std::string DescribeDelay(const backup::ArchiverStatus& state, bool is_store_slow, const pb::ClusterStatus& status) {
+  // While the archiver waits for the store, the rest of `state` is as old as that request.
+  if (is_store_slow) return "the store is slow";
+  if (!state.problem.empty()) return state.problem;
+  if (!status.etcd_error().empty()) return "the archiver cannot read etcd";
+  if (!status.write_refusal().empty()) return "the volume takes no commits";
+  if (state.latest_time_us != 0 && state.stall_duration < kMaxNormalAge) {
+    return "the active archiver is catching up, or the writer's clock is behind this controller's";
+  }
+  return "no archiver has stored a newer commit yet";
 }
 
 }  // namespace
@@ -62,7 +75,8 @@ ControllerBackupRole::ControllerBackupRole(Environment& environment, metadata::C
     }
     const ProcessList controllers = config.ListProcesses(ProcessKind::kController);
     archiver_options.rank = std::ranges::find(controllers, options.name, &ProcessConfig::name) - controllers.begin();
-    archiver_.emplace(environment, store, *destination->store, destination->key, std::move(archiver_options));
+    archiver_.emplace(environment, store, timed_store_.emplace(*destination->store), destination->key,
+                      std::move(archiver_options));
   }
 }
 
@@ -101,11 +115,10 @@ void ControllerBackupRole::FillStatus(pb::ClusterStatus& status) const {
   result.set_age_seconds(std::chrono::duration<double>(age).count());
   result.set_gap_count(state.gap_count);
   result.set_spool_bytes(state.spool_bytes);
-  if (age > kMaxNormalAge || state.is_store_damaged) {
-    const bool is_advancing = state.latest_time_us != 0 && state.stall_duration < kMaxNormalAge;
-    result.set_problem(!state.problem.empty() ? state.problem
-                       : is_advancing         ? "the store is slow, or the writer's clock is behind this controller's"
-                                              : "the store is slow");
+  if (state.has_failed || state.is_store_damaged) {
+    result.set_problem(state.problem);
+  } else if (age > kMaxNormalAge) {
+    result.set_problem(DescribeDelay(state, timed_store_->IsSlow(), status));
   }
 }
 

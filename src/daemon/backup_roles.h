@@ -5,6 +5,7 @@
 
 #include "backup/archiver/archiver.h"
 #include "backup/restore/restore_coordinator.h"
+#include "backup/store/timed_store.h"
 #include "config/process_directory.h"
 #include "controller/controller.pb.h"
 #include "storage/storage_node.h"
@@ -25,12 +26,13 @@ class ControllerBackupRole {
   // These two are called from a fiber. Shutdown archives the last commits.
   void Start();
   void Shutdown();
-  // Thread-safe.
+  // Called from any loop, once the rest of `status` is filled.
   void FillStatus(pb::ClusterStatus& status) const;
 
  private:
   Environment& environment_;
   const WallTime start_time_ = environment_.GetClock().GetWallTime();
+  std::optional<backup::TimedStore> timed_store_;
   std::optional<backup::Archiver> archiver_;
   std::optional<backup::RestoreCoordinator> coordinator_;
   bool is_started_ = false;

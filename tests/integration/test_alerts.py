@@ -39,3 +39,16 @@ def test_missing_log_voters_fire_alerts(tmp_path, live_count, is_in_use, is_redu
         alert = {"exp_labels": {"severity": severity},
                  "exp_annotations": {"summary": f"The log segment has {summary}."}}
         check_alerts(tmp_path, series, name, [alert] if is_firing else [])
+
+
+@pytest.mark.parametrize("controllers, is_firing", [
+    ([(90, 1), (2, 0)], True), ([(90, 0), (2, 0)], True), ([(90, 1), (2, 1)], False), ([(90, 0), (2, 1)], False)],
+    ids=["one_restarted", "no_point", "one_cut_off", "one_without_store"])
+def test_backup_alert_uses_the_controllers_that_know_a_point(tmp_path, controllers, is_firing):
+    series = {}
+    for index, (age_s, is_restorable) in enumerate(controllers):
+        series[f'hexad_backup_age_seconds{{instance="{index}"}}'] = f"{age_s}x41"
+        series[f'hexad_backup_restorable{{instance="{index}"}}'] = f"{is_restorable}x41"
+    alert = {"exp_labels": {"severity": "critical"},
+             "exp_annotations": {"summary": "The latest restorable point is 1m 30s old."}}
+    check_alerts(tmp_path, series, "HexadBackupBehind", [alert] if is_firing else [])

@@ -136,6 +136,35 @@ def test_page_is_not_green_while_lag_is_unknown(cluster, browser):
     assert "does not know yet whether every copy has caught up" in text
 
 
+def test_page_shows_a_gap_and_a_broken_store(create_cluster, browser, tmp_path):
+    store = tmp_path / "store"
+    cluster = create_cluster(backup=f"file://{store}", replicas=0, nodes_per_site=2)
+    port = get_status_port(cluster, "a")
+    browser.get(f"http://127.0.0.1:{port}/")
+    wait_until(lambda: read_texts(browser, "#summary.good"), "the banner is green")
+
+    # No archiver sees the time of this commit.
+    cluster.kill_processes("controller")
+    cluster.open_connection().execute("CREATE TABLE notes (id int)")
+    cluster.kill_processes("server")
+    cluster.start_processes("controller", "server")
+    wait_for_text(browser, "#summary.degraded", "The backup has 1 gap")
+    wait_for_text(browser, "#summary h2", "the backup needs attention")
+
+    cluster.kill_processes("controller-a")
+    store.rename(tmp_path / "store.away")
+    cluster.start_processes("controller-a")
+
+    def is_cause_shown():
+        status = json.loads(send_request(port, "/status.json")[1])
+        # Also in the first seconds, whatever the state of the other processes.
+        assert browser.execute_script("return listProcessProblems(arguments[0]).join()", status).count("backup")
+        return "cannot open the directory" in status["backup"]["problem"]
+
+    wait_until(is_cause_shown, "the controller names the cause")
+    wait_for_text(browser, "#summary", "The backup is behind: cannot open the directory")
+
+
 def test_page_is_read_only(cluster):
     port = get_status_port(cluster, "a")
     assert send_request(port, "/status.json", "POST")[0] == 405

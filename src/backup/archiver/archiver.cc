@@ -439,6 +439,7 @@ class Archiver::Components {
 
   void PublishStatus(absl::Status problem) {
     ArchiverStatus status{.is_active = term_ && term_->has_entry, .spool_bytes = spool_.GetBytes()};
+    status.has_failed = !problem.ok() || !write_status_.ok();
     std::optional<pb::Catalog> intact_catalog;
     if (UsesMissingRun(GetCatalog()) || !GetCatalog().lost_run_ids().empty()) {
       intact_catalog = OmitMissingRuns(GetCatalog());

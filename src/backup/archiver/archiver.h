@@ -28,6 +28,8 @@ struct ArchiverStatus {
   std::string problem;
   // The store lacks an object, or has a damaged one. `problem` says so, even if the latest point is recent.
   bool is_store_damaged = false;
+  // The last attempt to read or extend the backup has failed, as `problem` says.
+  bool has_failed = false;
 };
 
 // Copies the volume's log to the store, and manages the backup's snapshots and retention. Each site runs one. All of

@@ -24,6 +24,8 @@ namespace {
 
 // A paused or unreachable process delays a status query by this much.
 constexpr Duration kStatusTimeout = 2s;
+// After the active controller has replied.
+constexpr Duration kStandbyTimeout = 100ms;
 
 bool IsAuthoritative(const pb::ClusterStatus& status) {
   return status.etcd_error().empty() && status.controller() == status.active_controller();
@@ -99,10 +101,13 @@ pb::ServerStatus ClusterClient::FetchWriterStatus() {
   return *FindWriter(statuses);
 }
 
-std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool include_segments) {
+std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool include_segments,
+                                                                      std::vector<std::string>* names_without_backup) {
   // Shared, because calls to silent controllers outlive this function.
   struct Replies {
     std::optional<pb::ClusterStatus> best;
+    pb::ClusterStatus::Backup newest_backup;
+    std::vector<std::string> names_without_backup;
     size_t count = 0;
     Event arrival;
   };
@@ -114,6 +119,11 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
     Spawn([this, controller, &client = GetRpcClient(*controller), request, replies] {
       absl::StatusOr<pb::ClusterStatus> status = client.Call<pb::ClusterStatus>(request, GetTime() + kStatusTimeout);
       RecordRequestStatus(controller->GetAddress(), status.status());
+      if (status.ok() && !status->backup().is_enabled()) {
+        replies->names_without_backup.push_back(controller->name);
+      } else if (status.ok() && status->backup().latest_time() >= replies->newest_backup.latest_time()) {
+        replies->newest_backup = status->backup();
+      }
       if (status.ok() && (!replies->best || RankStatus(*status) > RankStatus(*replies->best))) {
         replies->best = *std::move(status);
       }
@@ -124,6 +134,14 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
   while (replies->count < controllers.size() && !(replies->best && IsAuthoritative(*replies->best))) {
     replies->arrival.Wait();
   }
+  if (names_without_backup == nullptr || !config_.backup || !replies->best) return replies->best;
+  const bool has_backup = replies->best->backup().is_enabled();
+  const TimePoint deadline = has_backup ? GetTime() + kStandbyTimeout : kNoDeadline;
+  while (replies->count < controllers.size() && replies->arrival.Wait(deadline)) {
+  }
+  if (!has_backup) *replies->best->mutable_backup() = replies->newest_backup;
+  *names_without_backup = replies->names_without_backup;
+  std::ranges::sort(*names_without_backup);
   return replies->best;
 }
 

@@ -44,7 +44,10 @@ class ClusterClient {
   pb::ServerStatus FetchWriterStatus();
 
   // The active controller's view or, failing that, the view with the most live nodes. Absent if none replies.
-  std::optional<pb::ClusterStatus> FetchControllerStatus(bool include_segments);
+  // With `names_without_backup` and a [backup] table, it also lists the controllers that run without one, of those that
+  // reply promptly. The view's backup is then that of a controller that has one.
+  std::optional<pb::ClusterStatus> FetchControllerStatus(bool include_segments,
+                                                         std::vector<std::string>* names_without_backup = nullptr);
 
   // The names of the controllers that do not reply, or that have not read the active one's name from etcd.
   // Appends the other controllers to `crashing_names` if they are in a crash loop.

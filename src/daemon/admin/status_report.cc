@@ -227,7 +227,7 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
                       .is_local = client.GetConfig().is_local};
   const std::array<std::function<void()>, 4> queries = {
       [&] { report.servers = client.FetchServerStatuses(); },
-      [&] { report.cluster = client.FetchControllerStatus(include_segments); },
+      [&] { report.cluster = client.FetchControllerStatus(include_segments, &report.controllers_without_backup); },
       [&] { report.unhealthy_etcd_members = client.ListUnhealthyEtcdMembers(); },
       [&] { report.etcd_wait = client.DescribeEtcdWait(); },
   };
@@ -287,6 +287,7 @@ nlohmann::json ConvertStatusToJson(const StatusReport& report) {
   json["write_refusal"] = report.GetWriteRefusal();
   json["wait"] = DescribeWait(report);
   json["is_writable"] = report.GetWriteRefusal().empty();
+  json["controllers_without_backup"] = report.controllers_without_backup;
   json["etcd_wait"] = report.etcd_wait;
   json["unhealthy_etcd_members"] = report.unhealthy_etcd_members;
   json["unlisted_etcd_voters"] = report.unlisted_etcd_voters;

@@ -48,6 +48,8 @@ struct StatusReport {
   std::vector<ProxyStatus> proxies;
   // Absent if no controller replies.
   std::optional<pb::ClusterStatus> cluster;
+  // Those that run without the cluster file's [backup] table.
+  std::vector<std::string> controllers_without_backup;
   size_t etcd_member_count = 0;
   std::vector<std::string> unhealthy_etcd_members;
   // Those whose supervisor answers. Fetched only while etcd has no leader.
@@ -79,6 +81,9 @@ std::string WaitUntilHealthy(
 std::string DescribeWait(const StatusReport& report);
 // The same for the copies that no node has disk space for. Empty if there are none.
 std::string DescribeUnplacedCopies(const pb::ClusterStatus& cluster);
+
+// Empty if `names` is.
+std::string DescribeControllersWithoutBackup(const std::vector<std::string>& names);
 
 // Lists the nodes that need attention or, with `list_all_nodes`, every node.
 std::string FormatStatusText(const StatusReport& report, bool list_all_nodes);

@@ -219,6 +219,11 @@ std::string DescribeRepairs(const pb::ClusterStatus& cluster) {
                      remaining_seconds > 0 ? fmt::format(", about {} left", FormatSeconds(remaining_seconds)) : "");
 }
 
+std::string DescribeControllersWithoutBackup(const std::vector<std::string>& names) {
+  return names.empty() ? ""
+                       : "these controllers have not been restarted with the [backup] table: " + FormatShortList(names);
+}
+
 std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
   std::vector<Row> summary;
   AddWriteRows(report, summary);
@@ -229,6 +234,9 @@ std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
                                                                  : "neither etcd nor a controller replies")});
   }
   if (report.cluster) summary.push_back({"Backup", DescribeBackup(report.cluster->backup())});
+  if (!report.controllers_without_backup.empty()) {
+    summary.push_back({"", DescribeControllersWithoutBackup(report.controllers_without_backup)});
+  }
   summary.push_back({"Controller", DescribeController(report)});
   summary.push_back({"etcd", DescribeEtcd(report)});
   if (!report.proxies.empty()) summary.push_back({"Proxies", DescribeProxies(report.proxies)});

@@ -1,5 +1,4 @@
 """A controller that has not been restarted with the [backup] table exports an age of 0, which silences the alert."""
-# xfail: known issue
 import json
 import os
 import re
@@ -48,6 +47,11 @@ def find_fault(cluster, is_control):
     check_setup(wait_until(lambda: json.loads(cluster.check_command("backup", "status", "--json"))["latest_time"], 60),
                 "expected a restorable point")
     print_log(re.findall("Backup.*", cluster.get_status_text()))
+    expected_text = f"restarted with the [backup] table: {controller_names[0]}\n"
+    if not is_control and not wait_until(lambda: expected_text in cluster.get_status_text(), 60):
+        return f"expected {expected_text!r} in the status, got {cluster.get_status_text()}"
+    if re.search("Backup +none", cluster.get_status_text()):
+        return f"expected the running backup in the status, got {cluster.get_status_text()}"
 
     os.rename(store_directory, store_directory + ".unmounted")
     time.sleep(ALERT_THRESHOLD_S + 5)
