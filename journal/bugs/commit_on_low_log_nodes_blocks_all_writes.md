@@ -12,4 +12,4 @@ If the disks still fill during a commit, the writer yields, and the cut frees th
 
 **Test.** `log/commit_on_low_log_nodes_blocks_all_writes`, and `LogSpaceTest`.
 
-**Cost.** A virtual call and an atomic load for each commit.
+**Cost.** A virtual call and an atomic load for each commit. The check counts the redo before its compression.

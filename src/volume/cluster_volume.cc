@@ -158,6 +158,13 @@ class ClusterVolume final : public Volume {
     return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().CheckSpace();
   }
 
+  absl::Status CheckCommitSize(const RedoTransaction& transaction, bool adds_data) override {
+    // AdmitWrite has reported any other role, and Append reports a later change.
+    LogWriter* log_writer = FindLogWriter();
+    return log_writer == nullptr ? absl::OkStatus()
+                                 : log_writer->GetAdmission().CheckCommitSize(transaction, adds_data);
+  }
+
   absl::Status AdmitWrite(TimePoint deadline) override {
     LogWriter* log_writer = FindLogWriter();
     return log_writer == nullptr ? MakeRoleError() : log_writer->GetAdmission().AdmitWrite(deadline);

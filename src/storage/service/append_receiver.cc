@@ -214,6 +214,8 @@ bool AppendReceiver::BuildReply(pb::AppendReply& reply) {
   reply.set_held_percent(materializer_.GetHeldPercent());
   reply.set_requests_pin(materializer_.ShouldRequestPin());
   reply.set_space_level(store_.GetDiskSpace().GetLevel());
+  if (const std::optional<uint64_t> byte_count = store_.GetDiskSpace().GetRedoSpaceBytes())
+    reply.set_redo_space_bytes(*byte_count);
   if (const pb::HeldSpaceLevels& levels = materializer_.GetHeldSpaceLevels(); levels.projected() != levels.released()) {
     *reply.mutable_held_space_levels() = levels;
   }

@@ -290,6 +290,8 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
                                std::memory_order_relaxed);
   released_space_level_.store(has_levels ? reply_.held_space_levels().released() : reply_.space_level(),
                               std::memory_order_relaxed);
+  redo_space_bytes_.store(reply_.has_redo_space_bytes() ? reply_.redo_space_bytes() : UINT64_MAX,
+                          std::memory_order_relaxed);
   if (reply_.space_level() != space_level_.load(std::memory_order_relaxed)) {
     space_level_ = reply_.space_level();
     owner_.HandleHealthChange();

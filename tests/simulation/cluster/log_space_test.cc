@@ -1,6 +1,8 @@
 // The writer admits only redo that the nodes' disks can take.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "simulation/cluster/log_segment_fixture.h"
 
 namespace hexad::simulation {
@@ -13,15 +15,22 @@ constexpr uint64_t kSpareBytes = uint64_t{4} << 20;
 class LogSpaceTest : public LogSegmentFixture {
  protected:
   static void LeaveAvailable(const Machines& nodes, uint64_t available_bytes) {
-    for (Machine* node : nodes)
-      node->GetDisk().GetOptions().capacity_bytes = node->GetDisk().GetUsedBytes() + available_bytes;
-    Sleep(1s);
+    // A node that is short of space frees its spare WAL files.
+    for (int round = 0; round < 3; ++round) {
+      for (Machine* node : nodes)
+        node->GetDisk().GetOptions().capacity_bytes = node->GetDisk().GetUsedBytes() + available_bytes;
+      Sleep(3s);
+    }
   }
 
   static RedoTransaction CreateTransaction(uint64_t byte_count) {
     RedoTransaction transaction;
-    while (transaction.GetOperations().size() < byte_count)
-      PageEngine::AddPage({0, 2}, std::string(4000, 'x'), transaction);
+    // The log is compressed.
+    std::mt19937 random(byte_count);
+    for (std::string contents(4000, '\0'); transaction.GetOperations().size() < byte_count;) {
+      std::ranges::generate(contents, [&random] { return static_cast<char>(random()); });
+      PageEngine::AddPage({0, 2}, contents, transaction);
+    }
     return transaction;
   }
 
@@ -53,8 +62,12 @@ TEST_P(LogSpaceTest, CommitBeyondTheSpaceIsRefused) {
 TEST_P(LogSpaceTest, WriterYieldsIfAnUnfinishedCommitHasFilledTheLog) {
   RunTest([&] {
     PageEngine& successor = engines_.emplace_back(scenario_, "successor", "b");
-    Sleep(1s);
-    LeaveAvailable(scenario_.GetLogNodes(), kSpareBytes);
+    // The reserve is a quarter of the disk, so the nodes discard chunks after about `kSpareBytes`.
+    for (Machine* node : scenario_.GetLogNodes()) {
+      const auto file = node->GetDisk().OpenFile("foreign", FileMode::kBuffered).value();
+      ASSERT_TRUE(file->WriteDurably({0, std::string(6 * kSpareBytes, '\0')}).ok());
+    }
+    LeaveAvailable(scenario_.GetLogNodes(), 2 * kSpareBytes);
     writer_->UseVolume([&](volume::Volume& volume) { volume.Append(CreateTransaction(2 * kSpareBytes)); });
     writer_ = &successor;
     ASSERT_TRUE(WaitForPromotion(30s));
