@@ -313,3 +313,8 @@ INSERT INTO audited VALUES (1, 2)
 CREATE VIEW last_token AS SELECT 1 AS one FROM audited WHERE 1 = U&"d\0061y"
 SELECT * FROM last_token
 DROP TABLE terms, widths, audited CASCADE
+CREATE TABLE padded (codes char(4)[] UNIQUE)
+INSERT INTO padded VALUES ('{a,"b c",NULL}'), (ARRAY['a '::char(2)] || 'b'::char(3)) RETURNING codes, codes[1], octet_length(codes[2])
+SELECT codes FROM padded WHERE codes = '{"a ","b"}'::bpchar[] OR 'b c' = ANY (codes) ORDER BY 1
+SELECT count(DISTINCT x) FROM (VALUES ('{a}'::char(2)[]), ('{a}'::char(3)[])) v (x)
+DROP TABLE padded

@@ -133,3 +133,17 @@ READ VIEWS
 DROP TABLE journal, entries CASCADE
 DROP VIEW constants
 SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
+CREATE TYPE phase AS ENUM ('open')
+CREATE TABLE orders (id int PRIMARY KEY, u int)
+INSERT INTO orders VALUES (1, 2)
+CREATE VIEW natural_function AS SELECT id FROM orders NATURAL JOIN jsonb_each_text('{"fee": 1}') NATURAL JOIN (VALUES (7)) v
+CREATE VIEW only_table AS SELECT o.id, orders.u FROM ONLY ( orders ) o, ONLY(public.orders), orders * AS p (a), orders * q
+CREATE VIEW named_by_type AS SELECT phase::text AS label FROM (SELECT 'open'::phase) x UNION ALL SELECT phase::text FROM (SELECT (CAST('open' AS phase)), 1 FROM orders) y
+CREATE VIEW ordered_by_type AS SELECT count(*) FROM (SELECT CASE WHEN id IS DISTINCT FROM 2 THEN 'open' END::phase FROM orders ORDER BY phase) sorted
+ALTER TABLE orders ADD key text, ADD column1 int
+ALTER TABLE orders RENAME TO purchases
+ALTER TABLE purchases RENAME id TO number
+ALTER TYPE phase RENAME TO stage
+READ VIEWS
+DROP TABLE purchases CASCADE
+DROP TYPE stage CASCADE

@@ -24,6 +24,7 @@ class UnusedColumnNamer {
 
   std::string ChooseName(const std::string& column_name) {
     if (taken_names_.empty()) CollectNames();
+    if (has_hidden_names_) taken_names_.insert(column_name);
     std::string name = column_name;
     for (size_t number = 1; !taken_names_.insert(name).second; ++number) {
       const std::string suffix = fmt::format("_{}", number);
@@ -41,6 +42,7 @@ class UnusedColumnNamer {
     }
     text += view_.final_text;
     for (const Token& token : ScanTokens(text)) {
+      has_hidden_names_ |= token.kind == PG_QUERY__TOKEN__NATURAL || token.kind == PG_QUERY__TOKEN__UIDENT;
       if (token.kind != PG_QUERY__TOKEN__IDENT && !token.is_keyword) continue;
       if (const auto names = SplitIdentifiers(std::string_view(text).substr(token.start, token.end - token.start), '.'))
         taken_names_.emplace(TruncateText(names->front(), kMaxNameBytes));
@@ -49,6 +51,8 @@ class UnusedColumnNamer {
 
   const View& view_;
   std::set<std::string> taken_names_;
+  // The query has a U&"..." name, or a natural join, which also compares the unnamed columns of a function.
+  bool has_hidden_names_ = false;
 };
 
 // The alias and the column aliases under which the query knows `table`. Empty if they are its own names.

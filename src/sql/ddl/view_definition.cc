@@ -1,11 +1,13 @@
 #include "sql/ddl/view_definition.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/binder/query_binder.h"
 #include "sql/catalog/view.h"
 #include "sql/expression/view_analysis.h"
 #include "sql/limits.h"
+#include "sql/parser/identifier.h"
 #include "sql/parser/tokens.h"
 #include "sql/privileges/authorizer.h"
 
@@ -21,12 +23,35 @@ std::vector<Token> ListQueryTokens(const std::string& text, size_t view_location
   return {position + 1, std::ranges::find(position, tokens.end(), PG_QUERY__TOKEN__ASCII_59, &Token::kind)};
 }
 
-// Of the name and the alias of `relation`, which start at `tokens`.
-size_t CountRelationTokens(const ast::Relation& relation, std::span<const Token> tokens) {
+// Of the name and the alias of `relation`, which start at `tokens`. Includes the * of `name *`, and the closing
+// parenthesis of `ONLY (name)`.
+size_t CountRelationTokens(const ast::Relation& relation, std::span<const Token> tokens, bool is_parenthesized) {
   size_t count = IsPresent(relation.schemaname) ? 3 : 1;
+  if (is_parenthesized || (count < tokens.size() && tokens[count].kind == PG_QUERY__TOKEN__ASCII_42)) ++count;
   if (relation.alias == nullptr) return count;
   count += tokens[count].kind == PG_QUERY__TOKEN__AS ? 2 : 1;
   return count + (relation.alias->n_colnames == 0 ? 0 : 2 * relation.alias->n_colnames + 1);
+}
+
+// Of the output without an alias that starts at `tokens`.
+size_t CountOutputTokens(std::span<const Token> tokens) {
+  constexpr std::array kEndTokens = {PG_QUERY__TOKEN__ASCII_44,  PG_QUERY__TOKEN__ASCII_41, PG_QUERY__TOKEN__FROM,
+                                     PG_QUERY__TOKEN__WHERE,     PG_QUERY__TOKEN__GROUP_P,  PG_QUERY__TOKEN__HAVING,
+                                     PG_QUERY__TOKEN__WINDOW,    PG_QUERY__TOKEN__ORDER,    PG_QUERY__TOKEN__LIMIT,
+                                     PG_QUERY__TOKEN__OFFSET,    PG_QUERY__TOKEN__FETCH,    PG_QUERY__TOKEN__UNION,
+                                     PG_QUERY__TOKEN__INTERSECT, PG_QUERY__TOKEN__EXCEPT};
+  int depth = 0;
+  for (size_t count = 0; count < tokens.size(); ++count) {
+    // After a dot, a keyword is a name.
+    if (count > 0 && tokens[count - 1].kind == PG_QUERY__TOKEN__ASCII_46) continue;
+    const PgQuery__Token kind = tokens[count].kind;
+    if (depth == 0 && count > 0 && std::ranges::count(kEndTokens, kind) > 0) return count;
+    if (kind == PG_QUERY__TOKEN__ASCII_40 || kind == PG_QUERY__TOKEN__ASCII_91 || kind == PG_QUERY__TOKEN__CASE)
+      ++depth;
+    if (kind == PG_QUERY__TOKEN__ASCII_41 || kind == PG_QUERY__TOKEN__ASCII_93 || kind == PG_QUERY__TOKEN__END_P)
+      --depth;
+  }
+  return tokens.size();
 }
 
 ViewReference DescribeRelation(const ViewAnalysis& analysis, const ViewAnalysis::RelationUse& use) {
@@ -55,13 +80,21 @@ View SplitQuery(std::string_view text, std::span<const Token> tokens, const View
     view.references.push_back(std::move(reference));
   };
   size_t substitution_count = 0;
+  // By the index of the token that follows the output.
+  std::map<size_t, std::string_view> pending_aliases;
   for (size_t index = 0; index < tokens.size();) {
     const auto location = static_cast<int>(tokens[index].start);
     size_t token_count = 1;
     bool is_substituted = true;
+    if (const auto alias = analysis.implicit_aliases.find(location); alias != analysis.implicit_aliases.end())
+      pending_aliases[index + CountOutputTokens(tokens.subspan(index))] = alias->second;
     if (const auto use = analysis.relations.find(location); use != analysis.relations.end()) {
+      const bool is_parenthesized = index >= 2 && tokens[index - 2].kind == PG_QUERY__TOKEN__ONLY &&
+                                    tokens[index - 1].kind == PG_QUERY__TOKEN__ASCII_40;
+      if (is_parenthesized)
+        view.final_text.resize(view.final_text.size() - (tokens[index].start - tokens[index - 1].start));
       add_reference(DescribeRelation(analysis, use->second));
-      token_count = CountRelationTokens(*use->second.syntax, tokens.subspan(index));
+      token_count = CountRelationTokens(*use->second.syntax, tokens.subspan(index), is_parenthesized);
     } else if (const auto type = analysis.user_types.find(location); type != analysis.user_types.end()) {
       add_reference({.kind = ViewReference::Kind::kTypeName, .oid = static_cast<Oid>(type->second.type)});
       token_count = type->second.token_count;
@@ -80,6 +113,10 @@ View SplitQuery(std::string_view text, std::span<const Token> tokens, const View
     }
     substitution_count += is_substituted ? 1 : 0;
     index += token_count;
+    if (const auto alias = pending_aliases.find(index); alias != pending_aliases.end()) {
+      view.final_text += " AS " + QuoteIdentifier(std::string(alias->second));
+      is_substituted = true;
+    }
     if (index >= tokens.size()) break;
     const size_t gap_start = tokens[index - 1].end;
     view.final_text += text.substr(gap_start, tokens[index].start - gap_start);

@@ -306,7 +306,11 @@ OutputList Binder::BindOutputs(ast::List targets, bool resolves_unknowns) {
     } else if (!TryBindRowOutput(target, outputs)) {
       Expression value = BindExpression(*target.val);
       if (resolves_unknowns) value = ResolveUnknown(std::move(value));
-      AddOutput(IsPresent(target.name) ? target.name : DeriveOutputName(target.val).text, std::move(value), outputs);
+      const OutputName name = IsPresent(target.name) ? OutputName{target.name, true} : DeriveOutputName(target.val);
+      if (view_analysis_ != nullptr && !name.is_strong && name.text != kAnonymousColumnName &&
+          IsUserType(value.type.id))
+        view_analysis_->implicit_aliases[target.location] = name.text;
+      AddOutput(name.text, std::move(value), outputs);
     }
     if (outputs.columns.size() > kMaxResultColumns) {
       throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries", kMaxResultColumns);

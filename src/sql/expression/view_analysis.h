@@ -49,6 +49,8 @@ struct ViewAnalysis {
   std::map<int, std::vector<Expression>> literal_values;
   // They expand each *, remove the schemas from column names, and give a literal with several types its time zone.
   std::map<int, Replacement> replacements;
+  // The outputs that have no alias, and are named after a type that can be renamed.
+  std::map<int, std::string> implicit_aliases;
   std::set<Slot> used_slots;
   // The first slots of the tables whose primary key a GROUP BY relies on.
   std::set<Slot> grouped_tables;

@@ -55,6 +55,8 @@ class ArrayLiteralParser {
     if (!Accept('}')) {
       if (Accept('{')) ThrowMultipleDimensions();
       do {
+        // Bounds the memory: the encoding of each takes at least a byte.
+        CheckValueSize(elements.size());
         elements.push_back(Accept('"') ? ParseQuotedElement() : ParseUnquotedElement());
       } while (Accept(','));
       Expect('}');
@@ -141,6 +143,7 @@ class ArrayLiteralParser {
 std::vector<std::optional<std::string>> SplitVector(std::string_view text) {
   std::vector<std::optional<std::string>> elements;
   for (text = TrimSpaces(text); !text.empty(); text = TrimSpaces(text)) {
+    CheckValueSize(elements.size());
     elements.emplace_back(ConsumeWhile(text, std::not_fn(IsSpace)));
   }
   return elements;
@@ -200,8 +203,9 @@ std::vector<Value> DecodeArray(TypeId array_type, const Value& array) {
   size_t string_bytes = 0;
   for (std::string_view rest = std::get<std::string>(array); !rest.empty();) {
     ReadRowColumn(element_type, rest, elements.emplace_back());
-    // The encoding omits the padding of a char.
-    if (const auto* text = std::get_if<std::string>(&elements.back())) CheckValueSize(string_bytes += text->size());
+    // Before format version 4, the encoding omitted the padding of a char.
+    if (const auto* text = std::get_if<std::string>(&elements.back()))
+      CheckEncodedArraySize(string_bytes += text->size());
   }
   return elements;
 }
@@ -214,14 +218,20 @@ Value EncodeArray(TypeId array_type, std::span<const Value> elements) {
 }
 
 void AppendArrayElement(TypeId element_type, const Value& element, std::string& array) {
-  AppendRowColumn(element_type, element, array);
+  if (element_type == TypeId::kChar && !IsNull(element)) {
+    // The padding is stored as part of the string, and not as a count, so that the limit below covers it.
+    AppendRowColumn(TypeId::kText, element, array);
+    array.push_back('\0');
+  } else {
+    AppendRowColumn(element_type, element, array);
+  }
   CheckValueSize(array.size());
 }
 
 Value ParseArray(TypeId array_type, std::string_view text, const ValueContext& context) {
   ValidateText(text);
-  // Bounds the memory for the elements. No element that fits takes more than 8 times its encoding as text.
-  CheckValueSize(text.size() / 8);
+  // Whatever can be written as text can be read again.
+  if (text.size() > kMaxResultRowBytes) CheckValueSize(text.size());
   const TypeId element_type = GetElementType(array_type);
   std::string array;
   Value element;
