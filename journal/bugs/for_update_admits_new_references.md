@@ -15,5 +15,5 @@ escalations deadlock.
 
 **Test.** `tests/cases/transactions/for_update_admits_new_references.py`. `test_sql_isolation.py` compares variants with PostgreSQL.
 
-**Cost.** On a referenced table, `FOR UPDATE` takes one more lock of about 320 bytes for each row and referenced index, and waits for a transaction
+**Cost.** On a referenced table, `FOR UPDATE` takes one more lock of about 600 bytes for each row and referenced index, and waits for a transaction
 that has escalated its references. Not timed.

@@ -7,7 +7,7 @@ balance updates, and hold the row until their commit.
 |---|---|
 | Shared modes for row locks | They would lengthen the main job's hottest code for every table, with or without foreign keys |
 | A remover locks the referencing tables | One deleted account would stop the whole ledger until it commits |
-| **A second lock, on the key alone** | Chosen. References share it, and only a deletion or a key change takes it exclusively. It reuses the queues of advisory locks |
+| **A second lock, on the key alone** | Chosen. References share it, and only a deletion, a key change or [`FOR UPDATE`](../bugs/for_update_admits_new_references.md) takes it exclusively. It reuses the queues of advisory locks |
 
 No option was measured. Each side takes its lock and then reads the other table at a new snapshot, which includes the commits of the lock's
 earlier holders, durable or not. So one of two conflicting transactions always sees the other.

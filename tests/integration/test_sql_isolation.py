@@ -233,6 +233,17 @@ FOREIGN_KEY_CASES = {
         (1, "INSERT INTO items (id, owner) SELECT generate_series(2010, 3500), 5"),
     ],
     "check_waits_for_deletion": [(0, "DELETE FROM items WHERE id = 3"), (1, delete_parent(3)), (0, "ROLLBACK")],
+    "action_runs_as_owner": [(0, query) for query in (
+        """CREATE ROLE note_owner; CREATE ROLE deleter; GRANT USAGE ON SCHEMA public TO note_owner, deleter;
+        GRANT SELECT, DELETE ON parents TO deleter; INSERT INTO parents VALUES (6, 'note_owner');
+        CREATE SEQUENCE numbers;
+        CREATE TABLE notes (code text DEFAULT current_user REFERENCES parents (code) ON DELETE SET DEFAULT,
+                            number int DEFAULT nextval('numbers') + 5 REFERENCES parents ON DELETE SET DEFAULT);
+        ALTER TABLE notes OWNER TO note_owner; INSERT INTO notes VALUES ('d', 5); SAVEPOINT s""",
+        delete_parent(5), "ROLLBACK TO s; SELECT nextval('numbers') > 0, current_user = session_user",
+        "SELECT setval('numbers', 1, false); GRANT USAGE ON numbers TO note_owner; SET LOCAL ROLE deleter",
+        "DELETE FROM parents WHERE id IN (4, 5)", "SELECT current_user::text", "RESET ROLE; SELECT * FROM notes",
+    )],
     "constraint_mode_takes_no_snapshot": [
         (0, "SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS items_payer_fkey IMMEDIATE"), (1, write_row(1, 11)),
         (1, "COMMIT"), (0, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"), (0, READ_ALL), (2, write_row(1, 12)),

@@ -44,7 +44,7 @@ class TableWriter {
   void DeleteRow(std::string_view key, std::span<const Value> row);
 
   // These make the requests of engine::SpeculativeReader for the three changes, between rows. Like the changes, they
-  // overwrite `row` and the last key, and may throw. `certainties` has one element for each column.
+  // overwrite `row`, and may throw. `certainties` has one element for each column.
   void RequestInsertionReads(std::span<const Value> row, std::span<const Certainty> certainties);
   void RequestUpdateReads(std::string_view key, std::span<Value> row);
   void RequestDeletionReads(std::string_view key, std::span<const Value> row);
@@ -53,8 +53,6 @@ class TableWriter {
   [[nodiscard]] const IndexEncoder& GetEncoder(const Index& index) const {
     return &index == &table_.primary_key ? key_encoder_ : index_encoders_[&index - table_.indexes.data()];
   }
-  // The key of the row that was last inserted or updated.
-  [[nodiscard]] const std::string& GetLastKey() const { return key_; }
   // Whether UpdateRow can move a row's entry in `index`.
   [[nodiscard]] bool CanChangeEntries(const Index& index) const;
   // Whether UpdateRow can touch any key but the row's.

@@ -22,7 +22,7 @@ constexpr size_t kMaxKeyLockCount = 1000;
 // After FOR UPDATE, where locking all keys would deadlock with any similar transaction.
 constexpr size_t kMaxKeyLockCountAfterForUpdate = 100'000;
 // Roughly, in the engine's tables.
-constexpr size_t kKeyLockBytes = 320;
+constexpr size_t kKeyLockBytes = 600;
 // Of one action, which starts again whenever a row that it has waited for has got another primary key.
 constexpr int kMaxActionAttemptCount = 100;
 

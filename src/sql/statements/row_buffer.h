@@ -67,7 +67,6 @@ class KeySet {
 
   // Returns false if `key` was already present.
   bool AddKey(const std::string& key);
-  [[nodiscard]] bool HasKey(const std::string& key) const { return keys_.contains(key); }
   [[nodiscard]] size_t GetUnchargedBytes() const { return budget_.GetUnchargedBytes(); }
 
  private:
