@@ -152,24 +152,27 @@ bool IsHeadOfArchive(const pb::BackupHead& head, const std::string& store_url, c
 // A file server's listing may be stale, so a read confirms each absence.
 absl::StatusOr<std::map<uint64_t, absl::Status>> FindMissingRuns(const ArchiveStore& store,
                                                                  const pb::Catalog& catalog) {
+  HEXAD_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.ListObjects(kRunDirectory));
   std::set<std::string> names;
-  for (const std::string directory : {kLogDirectory, kRunDirectory}) {
-    HEXAD_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.ListObjects(directory));
-    for (const ObjectInfo& object : objects) names.insert(directory + object.name);
-    Yield();
-  }
-  std::map<uint64_t, std::string> unlisted_names;
+  for (const ObjectInfo& object : objects) names.insert(kRunDirectory + object.name);
+  // It has every run in a log object: that name lacks the id, so a late or repeated creation may have replaced it.
+  std::map<uint64_t, std::string> unconfirmed_names;
   VisitRuns(catalog, [&](const pb::SortedRun& run) {
     for (size_t index = 0; index < CountObjects(run); ++index) {
       if (std::string name = FormatObjectName(run, index); !names.contains(name))
-        unlisted_names[run.id()] = std::move(name);
+        unconfirmed_names[run.id()] = std::move(name);
     }
   });
   std::map<uint64_t, absl::Status> missing_runs;
-  auto next_name = unlisted_names.begin();
-  RunConcurrently(unlisted_names.size(), kMaxConcurrentReadCount, [&](size_t) {
+  auto next_name = unconfirmed_names.begin();
+  RunConcurrently(unconfirmed_names.size(), kMaxConcurrentReadCount, [&](size_t) {
     const auto& [id, name] = *next_name++;
-    if (absl::Status status = store.OpenObject(name).status(); absl::IsNotFound(status)) missing_runs[id] = status;
+    const absl::StatusOr<SealedObject> object = store.OpenObject(name);
+    if (absl::IsNotFound(object.status())) missing_runs[id] = object.status();
+    if (object.ok() && object->GetHeader().id() != id) {
+      missing_runs[id] = MakeError(absl::StatusCode::kNotFound, "the backup object {}{} has been replaced by another",
+                                   store.GetDirectory(), name);
+    }
   });
   return missing_runs;
 }

@@ -55,8 +55,8 @@ class Archive {
 pb::BackupHead CreateBackupHead(const std::string& store_url, const Archive& archive);
 bool IsHeadOfArchive(const pb::BackupHead& head, const std::string& store_url, const ArchiveStore& store);
 
-// For each run of `catalog` that lacks an object, the error that names it, by the run's id. A collection may have
-// deleted the runs of an outdated catalog. Suspends.
+// For each run of `catalog` that lacks an object, or has another in its place, the error that names it, by the run's
+// id. A collection may have deleted the runs of an outdated catalog. Suspends.
 absl::StatusOr<std::map<uint64_t, absl::Status>> FindMissingRuns(const ArchiveStore& store, const pb::Catalog& catalog);
 
 // The one backup that `key` opens at the top of `store`, or the one in `directory` if that is not empty. Suspends.

@@ -178,6 +178,7 @@ def test_emptied_store_shows_in_every_status_and_loses_nothing_when_it_returns(c
     store.rename(tmp_path / "store.away")
     store.mkdir()
     source.start_processes("server")
+    source.wait_for_writer()
     source.open_connection().execute("CREATE TABLE notes (id int)")
     wait_until(lambda: re.search(r"^Backup +no restorable point yet; BEHIND: .* is missing",
                                  source.run_command("status", check=False).stdout, re.M), "the status names the cause")

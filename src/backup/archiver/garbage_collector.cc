@@ -80,7 +80,7 @@ absl::StatusOr<bool> HasCheckpointFrom(const ArchiveStore& store, uint64_t log_n
 }
 
 absl::Status CreateReserve(const ArchiveStore& store, const ArchiverOptions& options) {
-  const absl::Status status = store.OpenObject(kReserveName).status();
+  absl::Status status = store.OpenObject(kReserveName).status();
   if (!absl::IsNotFound(status)) return status;
   ObjectContents contents;
   contents.header.add_block_first_segments(0);

@@ -58,6 +58,9 @@ TEST(EtcdAuthorizationTest, EachKindWritesOnlyItsOwnKeys) {
       {"/hexad/wal_positions/n1", {kController}},
       {"/hexad/format", {kController}},
       {"/hexad/users/hexad", {}},
+      {"/hexad/user_changes", {}},
+      {"/hexad/backup_head", {}},
+      {"/hexad/restore", {}},
       {"/hexad/revocations/n1", {}},
   };
   for (const auto& [key, expected_kinds] : cases) {
@@ -73,6 +76,7 @@ TEST(EtcdAuthorizationTest, ControllerOnlyCreatesVolumeAndInitialUser) {
   };
   EXPECT_EQ(create_key("/hexad/users/hexad"), Kinds{kController});
   EXPECT_EQ(create_key("/hexad/volume"), (Kinds{kController, kServer}));
+  EXPECT_EQ(create_key("/hexad/restore"), Kinds{kController});
   EXPECT_EQ(create_key("/hexad/users/guest"), Kinds{});
   EXPECT_EQ(ListPermittedKinds(FormatTransaction("", "/hexad/users/hexad", FormatPut("/hexad/users/hexad"))), Kinds{});
 }
@@ -88,6 +92,7 @@ TEST(EtcdAuthorizationTest, ArchiverIsAControllerThatReadsUsers) {
   };
   EXPECT_TRUE(is_permitted(FormatRange("/hexad/users/", "/hexad/users0")));
   EXPECT_TRUE(is_permitted(FormatPut("/hexad/controller")));
+  EXPECT_TRUE(is_permitted(FormatPut("/hexad/backup_head")));
   EXPECT_FALSE(is_permitted(FormatPut("/hexad/users/guest")));
   EXPECT_FALSE(is_permitted(FormatPut("/hexad/volume")));
 }
@@ -97,7 +102,9 @@ TEST(EtcdAuthorizationTest, OnlyServersReadUsers) {
            {"/hexad/users/", "/hexad/users0"}, {"/hexad/", "/hexad0"}, {"/", {'\0'}}, {"/hexad/users/hexad", ""}}) {
     EXPECT_EQ(ListPermittedKinds(FormatTransaction(FormatRange(begin, end))), Kinds{kServer}) << begin;
   }
-  EXPECT_EQ(ListPermittedKinds("{" + FormatKey("/hexad/users/hexad") + "}", "/v3/kv/range"), Kinds{kServer});
+  for (const char* key : {"/hexad/users/hexad", "/hexad/user_changes"}) {
+    EXPECT_EQ(ListPermittedKinds("{" + FormatKey(key) + "}", "/v3/kv/range"), Kinds{kServer}) << key;
+  }
   EXPECT_EQ(ListPermittedKinds(FormatTransaction(FormatRange("/hexad/nodes/", "/hexad/nodes0"))).size(), 3);
 }
 
