@@ -42,7 +42,7 @@ void ReportPassword(const ClusterDirectory& cluster, const UserOptions& options,
 
 std::vector<pb::User> ListUsers(ClusterClient& client) {
   std::vector<pb::User> users =
-      GetValueOrThrow(client.GetStore().ListUsers(GetTime() + kRequestTimeout), "read the users from etcd");
+      GetValueOrThrow(client.GetStore().ListEditableUsers(GetTime() + kRequestTimeout), "read the users from etcd");
   std::erase_if(users, std::mem_fn(&pb::User::is_removed));
   return users;
 }
@@ -79,7 +79,7 @@ void CreateUser(const ClusterDirectory& cluster, ClusterClient& client, const Us
     throw CommandError("{}", problem);
   });
   ReportPassword(cluster, options, password);
-  if (const absl::Status status = SaveUsersOnNodes(client); !status.ok()) {
+  if (const absl::Status status = SaveUsersOnNodes(client, /*retry_duration=*/0s); !status.ok()) {
     fmt::print(stderr, "warning: a rebuild of etcd could lose the user {}: {}\n", options.name, GetMessage(status));
   }
 }

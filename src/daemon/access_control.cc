@@ -98,8 +98,8 @@ void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, 
   wait_for_next_second();
 }
 
-absl::Status SaveUsersOnNodes(ClusterClient& client) {
-  return metadata::MirrorRecords(client.GetEnvironment().GetNetwork(), client.GetEtcd(), kRequestTimeout);
+absl::Status SaveUsersOnNodes(ClusterClient& client, Duration retry_duration) {
+  return metadata::MirrorRecords(client.GetEnvironment().GetNetwork(), client.GetEtcd(), retry_duration);
 }
 
 void SaveRevocationOnNodes(ClusterClient& client, const std::string& holder_name) {

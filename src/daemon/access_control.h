@@ -17,7 +17,7 @@ void StartAccessControl(Environment& environment, const ProcessDirectory& direct
 void RevokeCertificates(const ClusterDirectory& cluster, ClusterClient& client, const std::string& holder_name);
 
 // Suspends until a rebuild of etcd would find its present users. Otherwise returns what is missing.
-absl::Status SaveUsersOnNodes(ClusterClient& client);
+absl::Status SaveUsersOnNodes(ClusterClient& client, Duration retry_duration = kRequestTimeout);
 // The same for the revocations, as the last step of a command that has revoked the certificates of `holder_name`.
 // Throws CommandError.
 void SaveRevocationOnNodes(ClusterClient& client, const std::string& holder_name);

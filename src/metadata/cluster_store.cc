@@ -231,6 +231,8 @@ absl::StatusOr<Revision> ClusterStore::ApplyControllerUpdate(const ControllerUpd
   }
   if (update.volume_revision) {
     transaction.comparisons.push_back({kVolumeKey, *update.volume_revision});
+    // An etcd that awaits its rebuild is not that of a new cluster.
+    if (*update.volume_revision == 0) transaction.comparisons.push_back({kRebuildKey, 0});
   }
   if (update.new_volume) {
     HEXAD_CHECK(update.volume_revision == 0, "new_volume requires volume_revision 0");

@@ -195,6 +195,9 @@ class ClusterStore {
   absl::StatusOr<std::vector<pb::User>> ListUsers(TimePoint deadline);
   // The same, with their newest changes.
   absl::StatusOr<UserView> ReadUsers(TimePoint deadline);
+  // For operators. As ListUsers, but also before a new cluster has its volume. This and the methods that change a user
+  // are Unavailable during a restore or a rebuild.
+  absl::StatusOr<std::vector<pb::User>> ListEditableUsers(TimePoint deadline);
   // For controllers, which may not read users. Does nothing if kInitialUserName exists or has been removed.
   absl::Status CreateInitialUser(const std::string& scram_verifier, TimePoint deadline);
   // AlreadyExists if there is a user of that name.

@@ -15,10 +15,22 @@ absl::Status MakeNoUserError(const std::string& name) {
 }
 
 // `result` begins with the reads of kUserPrefix and kVolumeKey.
+absl::Status CheckVolumeExists(const KeyValueResult& result) {
+  if (!result.reads[1].empty()) return absl::OkStatus();
+  return absl::UnavailableError("etcd has no volume: the cluster is new, or awaits `hexad metadata rebuild`");
+}
+
+// A restore and a rebuild replace the users when they create the volume. The second read of `result` is that of
+// kVolumeKey, and its last two are those of kRestoreKey and kRebuildKey.
+absl::Status CheckUsersAreEditable(const KeyValueResult& result) {
+  const bool is_restored = !result.reads[result.reads.size() - 2].empty();
+  if (!result.reads[1].empty() || (!is_restored && result.reads.back().empty())) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable, "etcd has no volume, and no users, until {} has finished",
+                   is_restored ? "the restore" : "`hexad metadata rebuild`");
+}
+
+// `result` begins with the read of kUserPrefix.
 absl::StatusOr<std::vector<pb::User>> ParseUsers(const KeyValueResult& result) {
-  if (result.reads[1].empty()) {
-    return absl::UnavailableError("etcd has no volume: the cluster is new, or awaits `hexad metadata rebuild`");
-  }
   std::vector<pb::User> users;
   for (const KeyValue& entry : result.reads[0]) {
     // Release 0.2.0 stored such a user, who has never been able to log in.
@@ -48,12 +60,22 @@ absl::Status AddUserChange(const std::string& name, const KeyValueResult& result
 absl::StatusOr<std::vector<pb::User>> ClusterStore::ListUsers(TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
                          Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}}}, deadline));
+  HEXAD_RETURN_IF_ERROR(CheckVolumeExists(result));
+  return ParseUsers(result);
+}
+
+absl::StatusOr<std::vector<pb::User>> ClusterStore::ListEditableUsers(TimePoint deadline) {
+  HEXAD_ASSIGN_OR_RETURN(
+      const KeyValueResult result,
+      Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}, {kRestoreKey}, {kRebuildKey}}}, deadline));
+  HEXAD_RETURN_IF_ERROR(CheckUsersAreEditable(result));
   return ParseUsers(result);
 }
 
 absl::StatusOr<UserView> ClusterStore::ReadUsers(TimePoint deadline) {
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
                          Execute({.reads = {{kUserPrefix, true}, {kVolumeKey}, {kUserChangesKey}}}, deadline));
+  HEXAD_RETURN_IF_ERROR(CheckVolumeExists(result));
   UserView view;
   HEXAD_ASSIGN_OR_RETURN(view.users, ParseUsers(result));
   HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[2], view.changes).status());
@@ -97,8 +119,11 @@ absl::Status ClusterStore::UpdateUser(const std::string& name, TimePoint deadlin
                                       absl::FunctionRef<absl::Status(std::optional<pb::User>&)> edit) {
   const std::string key = kUserPrefix + name;
   while (true) {
-    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
-                           Execute({.reads = {{key}, {kVolumeKey}, {kLeaseKey}, {kUserChangesKey}}}, deadline));
+    HEXAD_ASSIGN_OR_RETURN(
+        const KeyValueResult result,
+        Execute({.reads = {{key}, {kVolumeKey}, {kLeaseKey}, {kUserChangesKey}, {kRestoreKey}, {kRebuildKey}}},
+                deadline));
+    HEXAD_RETURN_IF_ERROR(CheckUsersAreEditable(result));
     std::optional<pb::User> user;
     HEXAD_ASSIGN_OR_RETURN(const Revision revision, ParseOptionalRecord(result.reads[0], user.emplace()));
     if (revision == 0 || user->is_removed()) user.reset();

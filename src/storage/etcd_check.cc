@@ -5,6 +5,7 @@
 #include "metadata/history.h"
 #include "protocol/cuts.h"
 #include "runtime/check.h"
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad::storage {
@@ -47,6 +48,20 @@ absl::Status CheckCopyIsKnown(SegmentId segment, uint64_t copy_id, std::span<con
   }
   return RefuseEtcd(
       fmt::format("it has never had copy {:016x} of segment {}, which this node holds", copy_id, segment));
+}
+
+absl::Status ReportLostVolume(metadata::ClusterStore& cluster_store, const StorageOptions& options,
+                              uint64_t incarnation, const metadata::NodeRegistration& registration) {
+  if (registration.volume || (registration.node && registration.node->is_etcd_behind())) return absl::OkStatus();
+  pb::NodeRecord node;
+  node.set_name(options.name);
+  node.set_site(options.site);
+  node.set_address(options.address);
+  node.set_is_log_node(options.is_log_node);
+  node.set_incarnation(incarnation);
+  node.set_refusal("the data directory is in use, but etcd has no volume");
+  node.set_is_etcd_behind(true);
+  return cluster_store.RegisterNode(node, GetTime() + options.metadata_timeout).status();
 }
 
 void ExitIfStartIsDenied(Environment& environment, const absl::Status& status) {

@@ -5,6 +5,7 @@
 #include "absl/status/status.h"
 #include "metadata/cluster_store.h"
 #include "runtime/environment.h"
+#include "storage/storage_options.h"
 
 namespace hexad::storage {
 
@@ -22,6 +23,11 @@ absl::Status CheckEtcdIsCurrent(const pb::MetadataPosition& position, const pb::
 // of etcd up to `memberships`, which are all of the volume's, can have named the copy: its segment does not exist yet,
 // or still has a first membership without it.
 absl::Status CheckCopyIsKnown(SegmentId segment, uint64_t copy_id, std::span<const pb::Membership> memberships);
+
+// For a node that has seen a volume. If `registration` shows an etcd without any, registers the node as one
+// that refuses this etcd, so that no controller creates a new volume there. Suspends.
+absl::Status ReportLostVolume(metadata::ClusterStore& cluster_store, const StorageOptions& options,
+                              uint64_t incarnation, const metadata::NodeRegistration& registration);
 
 // Ends the process if etcd has denied a request of the node's start. A member that had not yet read the node's
 // revocation may have admitted the earlier ones.

@@ -32,6 +32,11 @@ absl::Status RegistrationMonitor::CheckRegistration() {
   const metadata::NodeView view{.volume = registration.volume, .history = registration.history};
   if (const absl::Status status = CheckEtcdIsCurrent(position, volume_epoch, view); !status.ok()) {
     spdlog::error("ignoring etcd, because {}", GetMessage(status));
+    if (!registration.volume && !registration.node) {
+      // A process cannot write to an etcd of an earlier generation than its own.
+      if (metadata::GetGeneration(position.revision()) > 0) return status;
+      return ReportLostVolume(cluster_store_, options_, store_.GetIncarnation(), registration);
+    }
     return cluster_store_.SaveRefusal(options_.name, GetMessage(status), /*is_etcd_behind=*/true,
                                       GetTime() + options_.metadata_timeout);
   }

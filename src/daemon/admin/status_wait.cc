@@ -89,6 +89,12 @@ class WaitDescriber {
   [[nodiscard]] std::string DescribeOldEtcd() const {
     const Names reporters = SelectNodes([](const Node& node) { return node.reports_old_etcd(); });
     if (reporters.empty()) return "";
+    if (!storage_.has_volume()) {
+      return fmt::format(
+          "waiting for the current etcd: this one has no volume, but {} have disks of one. Put the members' current "
+          "directories back or, if those are lost, run `hexad metadata rebuild`",
+          FormatShortList(reporters));
+    }
     return fmt::format(
         "waiting for the current etcd: this one lacks writes that {} acted on, as after a restore from a backup. "
         "Stop the members, put their current directories back, and run {} (no risk)",

@@ -176,21 +176,24 @@ class RebuildPlanner {
     return membership;
   }
 
-  // The nodes whose own disks have not answered, if they could hold a write quorum. Otherwise empty.
-  [[nodiscard]] std::set<std::string> FindLostWriteQuorum() const {
-    std::set<std::string> names;
+  // True if a disk of `node` that may have held `segment` has not answered. The node may run on another one.
+  [[nodiscard]] bool MayHaveLostSegment(const pb::NodeRecord& node, SegmentId segment) const {
+    return HasLostDisk(reports_, node.name()) || segment < reports_.at(node.name()).metadata().lost_segment_count();
+  }
+
+  [[nodiscard]] bool MayHaveLostWriteQuorum(SegmentId segment) const {
     SiteVotes votes;
     for (const pb::NodeRecord& node : plan_.nodes) {
-      if (node.is_log_node() || !HasLostDisk(reports_, node.name())) continue;
-      names.insert(node.name());
-      votes.AddDisk(node.site());
+      if (!node.is_log_node() && MayHaveLostSegment(node, segment)) votes.AddDisk(node.site());
     }
-    return votes.IsWriteQuorum() ? names : std::set<std::string>();
+    return votes.IsWriteQuorum();
   }
 
   [[nodiscard]] uint32_t CountSegments() const {
     uint32_t segment_count = std::max(plan_.volume.stripe_width(), plan_.records.segment_count());
-    for (const auto& [name, report] : reports_) segment_count = std::max(segment_count, report.logged_segment_count());
+    for (const auto& [name, report] : reports_) {
+      segment_count = std::max({segment_count, report.logged_segment_count(), report.metadata().lost_segment_count()});
+    }
     for (const auto& [segment, stored] : stored_memberships_) {
       if (segment != kLogSegment) segment_count = std::max(segment_count, segment + 1);
     }
@@ -204,8 +207,7 @@ class RebuildPlanner {
         CheckQuorum(plan_.memberships.emplace_back(MergeVoters(stored_memberships_.at(segment)->membership())));
         continue;
       }
-      const std::set<std::string> lost_nodes = FindLostWriteQuorum();
-      if (segment == 0 || !lost_nodes.empty()) return MakeUnknownSegmentError("segment " + std::to_string(segment));
+      if (segment == 0 || MayHaveLostWriteQuorum(segment)) return MakeUnknownSegmentError(segment);
       plan_.memberships.push_back(CreateEmptySegment(segment));
     }
     const bool uses_log_segment = UsesLogSegment(plan_.volume.volume_epoch());
@@ -213,7 +215,7 @@ class RebuildPlanner {
       plan_.memberships.push_back(MergeVoters(stored_memberships_.at(kLogSegment)->membership()));
       if (uses_log_segment) CheckQuorum(plan_.memberships.back());
     } else if (uses_log_segment) {
-      return MakeUnknownSegmentError("the log segment");
+      return MakeUnknownSegmentError(kLogSegment);
     }
     if (incomplete_segment_count_ == 0) return absl::OkStatus();
     return MakeRefusal(
@@ -222,10 +224,11 @@ class RebuildPlanner {
         incomplete_segment_count_, fmt::join(needed_nodes_, ", "));
   }
 
-  [[nodiscard]] absl::Status MakeUnknownSegmentError(const std::string& description) const {
+  [[nodiscard]] absl::Status MakeUnknownSegmentError(SegmentId segment) const {
+    const std::string description = segment == kLogSegment ? "the log segment" : fmt::format("segment {}", segment);
     std::vector<std::string> names;
     for (const pb::NodeRecord& node : plan_.nodes) {
-      if (HasLostDisk(reports_, node.name())) names.push_back(node.name());
+      if (MayHaveLostSegment(node, segment)) names.push_back(node.name());
     }
     return MakeRefusal("no node that answers has a copy of {}. Start these nodes on their own disks: {}", description,
                        fmt::join(names, ", "));

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
@@ -44,6 +45,8 @@ class RecordMirror : public std::enable_shared_from_this<RecordMirror> {
 
   void WaitForConfirmation(TimePoint deadline) { node_confirmed_.Wait(deadline); }
 
+  bool HasTriedEveryNode() { return std::ranges::all_of(ListMirrors(), &Node::has_ended_request); }
+
   // OK if enough nodes have the records of the last round.
   absl::Status CheckConfirmations() {
     SiteVotes votes;
@@ -67,6 +70,7 @@ class RecordMirror : public std::enable_shared_from_this<RecordMirror> {
     pb::NodeRecord record;
     Revision confirmed_revision = 0;
     bool is_sending = false;
+    bool has_ended_request = false;
   };
 
   std::vector<Node*> ListMirrors() {
@@ -125,7 +129,9 @@ class RecordMirror : public std::enable_shared_from_this<RecordMirror> {
     const Revision revision = records_.revision();
     const uint64_t incarnation = node.record.incarnation();
     RpcClient client(network_, *EventLoop::GetCurrent(), node.record.address());
-    if (client.Call<pb::MirroredRecordsReply>(records_, GetTime() + kRequestTimeout).ok()) {
+    const bool is_stored = client.Call<pb::MirroredRecordsReply>(records_, GetTime() + kRequestTimeout).ok();
+    node.has_ended_request = true;
+    if (is_stored) {
       if (node.record.incarnation() == incarnation) node.confirmed_revision = revision;
       node_confirmed_.Notify();
     } else {
@@ -157,14 +163,14 @@ void MirrorRecordsForever(Network& network, KeyValueStore& store, Duration perio
   }
 }
 
-absl::Status MirrorRecords(Network& network, KeyValueStore& store, Duration timeout) {
+absl::Status MirrorRecords(Network& network, KeyValueStore& store, Duration retry_duration) {
   const auto mirror = std::make_shared<RecordMirror>(network, store);
-  const TimePoint deadline = GetTime() + timeout;
+  const TimePoint deadline = GetTime() + retry_duration;
   for (absl::Status status; !(status = mirror->RunRound()).ok(); Sleep(kRetryDelay)) {
     if (absl::IsNotFound(status) || GetTime() >= deadline) return status;
   }
   for (absl::Status status; !(status = mirror->CheckConfirmations()).ok(); mirror->StartSending()) {
-    if (GetTime() >= deadline) return status;
+    if (GetTime() >= deadline && mirror->HasTriedEveryNode()) return status;
     mirror->WaitForConfirmation(GetTime() + kRetryDelay);
   }
   return absl::OkStatus();

@@ -11,7 +11,7 @@ namespace hexad::metadata {
 
 // Sends the same until the current records, or later ones, would survive the loss of etcd, a site and one more node:
 // they are on four nodes, counting at most two in a site, or on all that are not declared lost. Suspends. NotFound if
-// etcd has no volume. After `timeout`, the error names what is missing.
-absl::Status MirrorRecords(Network& network, KeyValueStore& store, Duration timeout);
+// etcd has no volume. It asks each node at least once. After `retry_duration`, the error names what is missing.
+absl::Status MirrorRecords(Network& network, KeyValueStore& store, Duration retry_duration);
 
 }  // namespace hexad::metadata

@@ -4,6 +4,7 @@
 
 #include "metadata/generation_store.h"
 #include "protocol/encoding.h"
+#include "protocol/log_segment.h"
 #include "rpc/channel.h"
 
 namespace hexad::storage {
@@ -150,6 +151,13 @@ void CopyStore::StoreVolumeRecord(const pb::VolumeRecord& volume) {
   stored.set_pages_per_segment(volume.pages_per_segment());
   stored.set_stripe_width(volume.stripe_width());
   stored.set_engine_name(volume.engine_name());
+  LogStoredMetadata(changes);
+}
+
+void CopyStore::StoreLostSegment(SegmentId segment) {
+  if (segment == kLogSegment || segment < manifests_.GetManifest().stored_metadata().lost_segment_count()) return;
+  pb::StoredMetadata changes;
+  changes.set_lost_segment_count(segment + 1);
   LogStoredMetadata(changes);
 }
 

@@ -34,6 +34,8 @@ class CopyStore : public CopySet {
   // copy is durable without a membership that names it. `revision` is one at which etcd had `membership`.
   void StoreVolumeRecord(const pb::VolumeRecord& volume);
   void StoreMembership(const pb::Membership& membership, int64_t revision);
+  // `segment` has a copy on another disk of this node.
+  void StoreLostSegment(SegmentId segment);
 
   [[nodiscard]] const pb::MetadataPosition& GetMetadataPosition() const {
     return manifests_.GetManifest().metadata_position();

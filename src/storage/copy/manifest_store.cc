@@ -75,6 +75,9 @@ bool ManifestStore::AdvanceMetadataPosition(const pb::MetadataPosition& position
 
 void ManifestStore::MergeStoredMetadata(const pb::StoredMetadata& changes) {
   if (changes.has_volume()) *manifest_.mutable_stored_metadata()->mutable_volume() = changes.volume();
+  if (changes.lost_segment_count() > manifest_.stored_metadata().lost_segment_count()) {
+    manifest_.mutable_stored_metadata()->set_lost_segment_count(changes.lost_segment_count());
+  }
   for (const pb::StoredMembership& stored : changes.memberships()) {
     stored_memberships_[stored.membership().segment()] = stored;
   }
@@ -88,6 +91,7 @@ const pb::StoredMembership* ManifestStore::FindStoredMembership(SegmentId segmen
 pb::StoredMetadata ManifestStore::DescribeStoredMetadata() const {
   pb::StoredMetadata metadata;
   *metadata.mutable_volume() = manifest_.stored_metadata().volume();
+  metadata.set_lost_segment_count(manifest_.stored_metadata().lost_segment_count());
   for (const auto& [segment, stored] : stored_memberships_) {
     if (copies_.GetCopies().contains(segment)) *metadata.add_memberships() = stored;
   }

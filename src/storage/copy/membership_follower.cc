@@ -101,7 +101,10 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     const auto member = std::ranges::find_if(rule.GetMembers(), [&](const pb::Copy& candidate) {
       return candidate.node() == options_.name && candidate.incarnation() == store_.GetIncarnation();
     });
-    if (member == rule.GetMembers().end()) continue;
+    if (member == rule.GetMembers().end()) {
+      store_.StoreLostSegment(membership.segment());
+      continue;
+    }
     segments.insert(membership.segment());
     store_.StoreMembership(membership, view.revision);
     CopyPointer copy = store_.FindCopy(membership.segment(), member->id());

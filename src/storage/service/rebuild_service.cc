@@ -9,6 +9,7 @@
 #include "runtime/probe.h"
 #include "storage/copy/manifest.h"
 #include "storage/disk_io.h"
+#include "storage/etcd_check.h"
 
 namespace hexad::storage {
 namespace {
@@ -156,10 +157,12 @@ absl::Status WaitForRebuild(Environment& environment, metadata::ClusterStore& cl
   spdlog::error(
       "the data directory is in use, but etcd has no volume. Start etcd's members on their own "
       "directories or, if those are lost, run `hexad metadata rebuild`");
-  while (true) {
-    Sleep(options.registration_check_period / kRebuildPollsPerPeriod);
+  for (;; Sleep(options.registration_check_period / kRebuildPollsPerPeriod)) {
     const auto registration = cluster_store.ReadNodeRegistration(options.name, GetTime() + options.metadata_timeout);
-    if (registration.ok() && registration->volume) environment.RestartProcess("etcd has a volume again");
+    if (!registration.ok()) continue;
+    if (registration->volume) environment.RestartProcess("etcd has a volume again");
+    // The next iteration retries.
+    ReportLostVolume(cluster_store, options, report.incarnation(), *registration).IgnoreError();
   }
 }
 

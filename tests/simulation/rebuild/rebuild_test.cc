@@ -228,7 +228,7 @@ TEST_P(RebuildTest, KeepsAChangeOfUsersOnceItIsMirrored) {
     EXPECT_TRUE(absl::IsNotFound(mirror_records()));
     // The empty etcd keeps a later revocation, and no user.
     ASSERT_TRUE(metadata::SaveRevocation(etcd, "server-x", 9, kNoDeadline).ok());
-    ASSERT_TRUE(scenario.GetStore().CreateUser(user, kNoDeadline).ok());
+    ASSERT_TRUE(etcd.Execute({.writes = {{"/hexad/users/ada", user.SerializeAsString()}}}, kNoDeadline).ok());
     ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
     EXPECT_THAT(scenario.GetStore().ListUsers(kNoDeadline).value(), testing::IsEmpty());
     EXPECT_EQ(metadata::ReadRevocations(etcd, kNoDeadline).value().at("server-x"), 9);
@@ -342,6 +342,91 @@ TEST_P(RebuildTest, KeepsTheEngineNameFromTheFirstCommitOn) {
     scenario.GetOperator().RequireCommit();
     rebuild_operator.DestroyEtcd();
     EXPECT_EQ(rebuild_operator.RunRebuild({}).value().volume.engine_name(), configuration.volume.engine_name);
+  });
+}
+
+// The two segments are on different nodes. Those of the second run on empty disks.
+class EmptyDisksTest : public testing::Test {
+ protected:
+  static ClusterConfiguration CreateConfiguration() {
+    ClusterConfiguration configuration = CreateSmallConfiguration();
+    configuration.node_counts = {4, 4, 4};
+    configuration.controller.initial_segment_count = 2;
+    configuration.server_count = 0;
+    return configuration;
+  }
+
+  // `script` starts with every machine down.
+  void RunTest(const std::function<void()>& script) {
+    scenario_.GetSimulator().RunFiber([&](Environment&) {
+      ASSERT_TRUE(WaitUntil([&] { return server_.IsPromoted(); }, 20s));
+      scenario_.GetOperator().RequireRedundancy();
+      Sleep(1s);
+      const metadata::VolumeView view = scenario_.ReadVolume();
+      Scenario::CutPower(scenario_.GetMachines());
+      server_.GetMachine().CutPower();
+      for (const pb::Copy& voter : view.memberships.at(1).voters()) {
+        ASSERT_EQ(metadata::ListMemberNodes(view.memberships.at(0)).count(voter.node()), 0);
+        Machine& node = *empty_nodes_.emplace_back(&scenario_.GetMachine(voter.node()));
+        disks_.push_back(node.GetDisk().TakeSnapshot());
+        node.GetDisk().Wipe();
+      }
+      script();
+    });
+  }
+
+  void ExpectRebuildWithOwnDisks() {
+    Scenario::CutPower(empty_nodes_);
+    for (size_t index = 0; index < disks_.size(); ++index)
+      empty_nodes_[index]->GetDisk().RestoreSnapshot(disks_[index]);
+    Scenario::StartStoppedMachines(scenario_.GetNodes());
+    EXPECT_EQ(rebuild_operator_.RunRebuild({}).status(), absl::OkStatus());
+    EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("rebuild.empty_segment"), 0);
+  }
+
+  void ExpectNoNewVolume() {
+    Scenario::StartStoppedMachines(scenario_.GetControllers());
+    Sleep(3 * scenario_.GetConfiguration().controller.creation_timeout);
+    EXPECT_FALSE(scenario_.ReadVolume().volume);
+    EXPECT_THAT(scenario_.ReadVolume().memberships, testing::IsEmpty());
+  }
+
+  Scenario scenario_{1, CreateConfiguration()};
+  RebuildOperator rebuild_operator_{scenario_};
+  PageEngine server_{scenario_, "server", "a"};
+  Machines empty_nodes_;
+  std::vector<SimulatedDisk::Snapshot> disks_;
+};
+
+TEST_F(EmptyDisksTest, ThatHaveRegisteredDoNotMakeTheirSegmentEmpty) {
+  RunTest([&] {
+    Scenario::StartStoppedMachines(scenario_.GetNodes());
+    Sleep(3s);
+    Scenario::CutPower(scenario_.GetNodes());
+    rebuild_operator_.DestroyEtcd();
+    Scenario::StartStoppedMachines(scenario_.GetNodes());
+    EXPECT_THAT(GetMessage(rebuild_operator_.RunRebuild({}).status()),
+                testing::AllOf(HasSubstr("a copy of segment 1"), HasSubstr(empty_nodes_.front()->name)));
+    ExpectRebuildWithOwnDisks();
+  });
+}
+
+TEST_F(EmptyDisksTest, GetNoNewVolumeWhileAnotherNodeAwaitsTheRebuild) {
+  RunTest([&] {
+    rebuild_operator_.DestroyEtcd();
+    Scenario::StartStoppedMachines(scenario_.GetNodes());
+    ExpectNoNewVolume();
+    ExpectRebuildWithOwnDisks();
+  });
+}
+
+TEST_F(EmptyDisksTest, GetNoNewVolumeAfterARefusedRebuild) {
+  RunTest([&] {
+    rebuild_operator_.DestroyEtcd();
+    Scenario::StartStoppedMachines(empty_nodes_);
+    EXPECT_THAT(GetMessage(rebuild_operator_.RunRebuild({}).status()), HasSubstr("do not answer"));
+    ExpectNoNewVolume();
+    ExpectRebuildWithOwnDisks();
   });
 }
 

@@ -417,7 +417,7 @@ TEST_F(ClusterStoreTest, StoredUserWhoseNameIsNotUtf8HidesNoOther) {
   pb::User user;
   for (const char* name : {"jos\xe9", "jos\xc3\xa9"}) {
     user.set_name(name);
-    ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+    GetValue(store_.Execute({.writes = {{kUserPrefix + user.name(), user.SerializeAsString()}}}, kNoDeadline));
   }
   EXPECT_THAT(GetValue(reader_.ListUsers(kNoDeadline)), ElementsAre(testing::Property(&pb::User::name, user.name())));
 }
@@ -427,49 +427,62 @@ TEST_F(ClusterStoreTest, UsersAreUnavailableWithoutVolume) {
   EXPECT_THAT(reader_.ListUsers(kNoDeadline).status(), HasError(StatusCode::kUnavailable, "no volume"));
   ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
   EXPECT_THAT(reader_.ListUsers(kNoDeadline).status(), HasError(StatusCode::kUnavailable, "no volume"));
+  EXPECT_EQ(GetValue(reader_.ListEditableUsers(kNoDeadline)).size(), 1);
+  for (const char* key : {kRebuildKey, kRestoreKey}) {
+    GetValue(store_.Execute({.writes = {{key}}}, kNoDeadline));
+    EXPECT_THAT(reader_.ListEditableUsers(kNoDeadline).status(), HasError(StatusCode::kUnavailable, "no volume"));
+    EXPECT_THAT(writer_.RemoveUser("hexad", kNoDeadline), HasError(StatusCode::kUnavailable, "no volume"));
+    GetValue(store_.Execute({.writes = {{.key = key, .is_deletion = true}}}, kNoDeadline));
+  }
   Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
   EXPECT_EQ(GetValue(reader_.ListUsers(kNoDeadline)).size(), 1);
 }
 
 TEST_F(ClusterStoreTest, CreatesUserOnlyOnce) {
-  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
-  pb::User user;
-  user.set_name("ada");
-  ASSERT_THAT(reader_.CreateUser(user, kNoDeadline), IsOk());
-  user.set_is_read_only(true);
-  EXPECT_THAT(writer_.CreateUser(user, kNoDeadline), HasError(StatusCode::kAlreadyExists, "ada"));
-  EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
-  ASSERT_THAT(writer_.SaveUser(user, kNoDeadline), IsOk());
-  EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
+  simulator_.RunFiber([&](Environment&) {
+    Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
+    pb::User user;
+    user.set_name("ada");
+    ASSERT_THAT(reader_.CreateUser(user, kNoDeadline), IsOk());
+    user.set_is_read_only(true);
+    EXPECT_THAT(writer_.CreateUser(user, kNoDeadline), HasError(StatusCode::kAlreadyExists, "ada"));
+    EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
+    ASSERT_THAT(writer_.SaveUser(user, kNoDeadline), IsOk());
+    EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_read_only());
+  });
 }
 
 TEST_F(ClusterStoreTest, StaleSaveDoesNotRestoreRemovedUser) {
-  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
-  pb::User user;
-  user.set_name("ada");
-  ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
-  ASSERT_THAT(writer_.RemoveUser("ada", kNoDeadline), IsOk());
-  EXPECT_THAT(writer_.RemoveUser("ada", kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
-  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
-  EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).empty());
-  pb::User successor = user;
-  successor.set_id(1);
-  ASSERT_THAT(writer_.CreateUser(successor, kNoDeadline), IsOk());
-  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+  simulator_.RunFiber([&](Environment&) {
+    Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
+    pb::User user;
+    user.set_name("ada");
+    ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+    ASSERT_THAT(writer_.RemoveUser("ada", kNoDeadline), IsOk());
+    EXPECT_THAT(writer_.RemoveUser("ada", kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+    EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+    EXPECT_TRUE(GetValue(reader_.ListUsers(kNoDeadline)).empty());
+    pb::User successor = user;
+    successor.set_id(1);
+    ASSERT_THAT(writer_.CreateUser(successor, kNoDeadline), IsOk());
+    EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "ada"));
+  });
 }
 
 TEST_F(ClusterStoreTest, ControllerDoesNotRestoreRemovedInitialUser) {
-  Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
-  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
-  const pb::User user = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
-  ASSERT_THAT(writer_.RemoveUser(user.name(), kNoDeadline), IsOk());
-  ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
-  EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "hexad"));
-  const pb::User tombstone = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
-  EXPECT_TRUE(tombstone.is_removed());
-  EXPECT_EQ(tombstone.scram_verifier(), "");
-  ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
-  EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_removed());
+  simulator_.RunFiber([&](Environment&) {
+    Commit({.volume_revision = 0, .new_volume = pb::VolumeRecord()});
+    ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+    const pb::User user = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
+    ASSERT_THAT(writer_.RemoveUser(user.name(), kNoDeadline), IsOk());
+    ASSERT_THAT(writer_.CreateInitialUser("verifier", kNoDeadline), IsOk());
+    EXPECT_THAT(writer_.SaveUser(user, kNoDeadline), HasError(StatusCode::kNotFound, "hexad"));
+    const pb::User tombstone = GetValue(reader_.ListUsers(kNoDeadline)).at(0);
+    EXPECT_TRUE(tombstone.is_removed());
+    EXPECT_EQ(tombstone.scram_verifier(), "");
+    ASSERT_THAT(writer_.CreateUser(user, kNoDeadline), IsOk());
+    EXPECT_FALSE(GetValue(reader_.ListUsers(kNoDeadline)).at(0).is_removed());
+  });
 }
 
 TEST_F(ClusterStoreTest, RejectsInvalidRegistration) {
