@@ -51,7 +51,10 @@ absl::Status AddUserChange(const std::string& name, const KeyValueResult& result
   pb::UserChange& change = *changes.add_changes();
   change.set_name(name);
   change.set_commit_lsn(std::max(volume.commit_lsn(), lease.commit_lsn()));
-  change.set_time_us(EventLoop::GetCurrent()->GetClock().GetWallTime().time_since_epoch().count());
+  // A store that never suspends is also used outside a loop. The time is then unknown.
+  if (const EventLoop* loop = EventLoop::GetCurrent()) {
+    change.set_time_us(loop->GetClock().GetWallTime().time_since_epoch().count());
+  }
   return result.reads[0].empty() ? absl::OkStatus() : ParseRecord(result.reads[0].front(), *change.mutable_previous());
 }
 
