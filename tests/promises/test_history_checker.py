@@ -439,8 +439,6 @@ def test_saves_and_loads_history(builder, tmp_path):
 def test_compares_a_restore_with_its_target_time(target_index, restored_indexes, entry_indexes, expected_kinds):
     builder = HistoryBuilder()
     ids = [builder.add_write([stream]) for stream in range(3)]
-    # The writer continues, so no commit was in flight at a failover.
-    builder.change_write(ids[2], invoked=builder.history.transactions[1].invoked + 1)
     excluded_ids = [ids[index] for index in range(3) if index not in restored_indexes]
     builder.add_read("restore", excluded_ids, row_counts={ids[index]: ROW_COUNT for index in entry_indexes})
     builder.history.restores.append(Restore("restore", builder.history.transactions[target_index].completed + 0.5))

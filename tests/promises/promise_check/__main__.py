@@ -60,7 +60,7 @@ def parse_arguments() -> argparse.Namespace:
         "--restores",
         type=int,
         default=0,
-        help="add a backup and a rebuild of etcd, and check this many restores of each cluster to random times",
+        help="add a backup and a rebuild of etcd; restore to each range's ends, around failovers and to N random times",
     )
     parser.add_argument("--keep-data", action="store_true", help="keep the disks of a cluster that failed the check")
     source = parser.add_mutually_exclusive_group()

@@ -4,21 +4,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .consistency import describe_event
-from .history import History, Outcome, Read, Restore, Transaction, Violation
+from .history import History, Outcome, Read, Restore, Violation
 
 # For the conversion between the monotonic clock and the writer's.
 _CLOCK_TOLERANCE = 0.001
-# After the start of a transaction. A writer that acknowledges one which began this much later had not failed.
-_FAILOVER_WINDOW = (0.5, 1.5)
-
-
-def was_in_flight_at_failover(history: History, transaction: Transaction) -> bool:
-    """Such a commit has no time of its own (docs/backup.md)."""
-    start, end = (transaction.invoked + delay for delay in _FAILOVER_WINDOW)
-    return not any(
-        item.outcome == Outcome.ACKNOWLEDGED and item.server == transaction.server and start <= item.invoked <= end
-        for item in history.transactions
-    )
 
 
 def check_restore(history: History, restore: Restore, read: Read) -> Iterator[Violation]:
@@ -27,8 +16,7 @@ def check_restore(history: History, restore: Restore, read: Read) -> Iterator[Vi
     for transaction in history.transactions:
         if transaction.id in read.row_counts:
             append_counts.update(transaction.streams)
-            is_later = transaction.invoked > restore.target_time + _CLOCK_TOLERANCE
-            if is_later and not was_in_flight_at_failover(history, transaction):
+            if transaction.invoked > restore.target_time + _CLOCK_TOLERANCE:
                 yield Violation("backup", "restored_later", f"{subject} has {describe_event(transaction)}")
         elif (
             transaction.outcome == Outcome.ACKNOWLEDGED

@@ -1,5 +1,9 @@
-"""Restores the backup of a checked cluster to random times, and records what each restored cluster holds."""
+"""Restores the backup of a checked cluster, and records what each restored cluster holds.
 
+The targets are both ends of every reported range, times around each failover, and random times.
+"""
+
+import itertools
 import json
 import logging
 import random
@@ -13,11 +17,12 @@ from typing import Any
 from . import bulk, constraints, schema_changes
 from .cluster import Cluster
 from .connection import Connection
-from .history import Restore
-from .recorder import Recorder
+from .history import History, Outcome, Restore
 from .runbook import Operator
 from .workload import CheckAborted, wait_until
 
+# A longer interval without an acknowledgement may hide the restart of the same writer.
+_MIN_OUTAGE_DURATION = 2.0
 _RESTORED_FLAGS = [
     "--nodes-per-site=2",
     "--replicas=0",
@@ -58,9 +63,39 @@ def draw_target_times(status: dict[str, Any], start_time: float, count: int, gen
     return [generator.uniform(*item) for item in generator.choices(ranges, [b - a for a, b in ranges], k=count)]
 
 
-def record_restore(source: Cluster, recorder: Recorder, name: str, target_time: float, time_scale: float) -> None:
+def list_failover_times(history: History, servers: list[str]) -> list[float]:
+    """Returns the monotonic times of the two acknowledgements around each failover, and their mean."""
+    # A proxy's name does not identify the writer.
+    direct_transactions = (item for item in history.transactions if item.server in servers)
+    acknowledged = sorted((item for item in direct_transactions if item.outcome == Outcome.ACKNOWLEDGED),
+                          key=lambda item: item.completed)
+    return [
+        target_time
+        for before, after in itertools.pairwise(acknowledged)
+        if before.server != after.server or after.completed - before.completed >= _MIN_OUTAGE_DURATION
+        for target_time in (before.completed, (before.completed + after.completed) / 2, after.completed)
+    ]
+
+
+def record_contents(restored: Cluster, operator: Operator, target_time: float) -> None:
+    name, recorder = restored.directory.name, operator.recorder
+    with closing(Connection(name, f"{restored.get_dsn()} connect_timeout=60", 120 * operator.time_scale)) as connection:
+        # Its contents are as old as a replica's may be.
+        connection.is_writer = False
+        read = recorder.read_all_entries(connection)
+        is_read = bulk.read_table(recorder, connection, hold_duration=0)
+        is_read = is_read and constraints.read_tables(recorder, connection)
+        if not read or not is_read or not schema_changes.read_summary(recorder, connection):
+            raise CheckAborted(f"{name} cannot be read")
+    recorder.history.reads.append(read)
+    recorder.history.restores.append(Restore(name, target_time - time.time() + time.monotonic()))
+
+
+def record_restore(operator: Operator, name: str, target_time: float, is_reported: bool, has_tables: bool) -> bool:
+    """Returns False if the target was refused, which is a violation if it `is_reported` as restorable."""
+    source = operator.cluster
     output_directory = source.directory.parent
-    restored = Cluster(source.binary, output_directory / name, time_scale)
+    restored = Cluster(source.binary, output_directory / name, operator.time_scale)
     flags = [
         f"--restore-from={format_store_url(output_directory)}",
         f"--backup-key={source.directory}/admin/backup_key",
@@ -68,20 +103,21 @@ def record_restore(source: Cluster, recorder: Recorder, name: str, target_time: 
     ]
     try:
         restored.create(flags + _RESTORED_FLAGS, uses_proxies=False)
-        with closing(Connection(name, f"{restored.get_dsn()} connect_timeout=60", 120 * time_scale)) as connection:
-            # Its contents are as old as a replica's may be.
-            connection.is_writer = False
-            read = recorder.read_all_entries(connection)
-            is_read = bulk.read_table(recorder, connection, hold_duration=0)
-            is_read = is_read and constraints.read_tables(recorder, connection)
-            if not read or not is_read or not schema_changes.read_summary(recorder, connection):
-                raise CheckAborted(f"{name} cannot be read")
-        recorder.history.reads.append(read)
-        recorder.history.restores.append(Restore(name, target_time - time.time() + time.monotonic()))
-        wait_until(lambda: restored.try_command("status", "--wait=9")[0], 120 * time_scale, f"{name} is healthy")
+    except CheckAborted as error:
+        if "is out of the backup's range" not in str(error):
+            raise
+        if is_reported:
+            operator.recorder.record_violation("backup", "reported_time_refused", str(error))
+        return False
+    else:
+        if has_tables:
+            record_contents(restored, operator, target_time)
+        wait_until(lambda: restored.try_command("status", "--wait=9")[0], 120 * operator.time_scale,
+                   f"{name} is healthy")
         is_successful, output = restored.try_command("verify")
         if not is_successful:
-            recorder.record_violation("backup", "verify_failed", f"{name}: {output}")
+            operator.recorder.record_violation("backup", "verify_failed", f"{name}: {output}")
+        return True
     finally:
         restored.shut_down()
         restored.copy_logs(output_directory / f"{name}-logs")
@@ -97,7 +133,17 @@ def record_restores(operator: Operator, start_time: float, count: int, seed: int
     if not is_successful:
         operator.recorder.record_violation("backup", "verify_failed", output)
     cluster.shut_down()
-    target_times = draw_target_times(status, start_time, count, random.Random(f"restores/{seed}"))
+    ranges = [(parse_time(item["earliest_time"]), parse_time(item["latest_time"])) for item in status["ranges"]]
+    clock_offset = time.time() - time.monotonic()
+    servers = cluster.select_names("server")
+    failover_times = [item + clock_offset for item in list_failover_times(operator.recorder.history, servers)]
+    random_times = draw_target_times(status, start_time, count, random.Random(f"restores/{seed}"))
+    target_times = sorted({round(item, 6) for item in [*itertools.chain(*ranges), *failover_times, *random_times]})
+    restore_count = 0
     for index, target_time in enumerate(target_times):
-        record_restore(cluster, operator.recorder, f"restore-{index + 1}", target_time, operator.time_scale)
-    return {"restore_count": count, "gap_count": status["gap_count"]}
+        # A time that two ranges have is reported as ambiguous.
+        is_reported = sum(first <= target_time <= last for first, last in ranges) == 1
+        has_tables = target_time >= start_time
+        restore_count += record_restore(operator, f"restore-{index + 1}", target_time, is_reported, has_tables)
+    return {"restore_count": restore_count, "refused_count": len(target_times) - restore_count,
+            "gap_count": status["gap_count"]}
