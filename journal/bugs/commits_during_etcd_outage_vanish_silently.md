@@ -16,6 +16,7 @@ limit: within the fault model they are never needed. A controller or a backup th
 
 **Test.** `outages/commits_during_etcd_outage_vanish_silently`, and two cases of `DataLossTest`.
 `TornLogTest.ReplicaAndCopyAheadOfTheOpenLogAreRebuilt` expected the last holder to be replaced silently. It now expects the report first.
+Two cases of `DivergenceTest` cut commits without consent. They now give it, and a third expects the refusal.
 
 **Cost.** Nothing while etcd works. Up to ten syncs a second on each controller while it does not. A recovery on unverified copies waits up to
 0.75 s for a silent process, and 10 s without controllers. Not timed.

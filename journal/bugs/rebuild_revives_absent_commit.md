@@ -18,7 +18,8 @@ reads the controllers' cuts too, and waits for a controller if three nodes are l
 | Refuse an ambiguous rebuild | Every loss of a site and a node is ambiguous |
 | Nodes, and controllers if the nodes do not suffice within 200 ms | Chosen |
 
-**Test.** `reports/rebuild_revives_absent_commit`, and `DiscardedCommitTest` in the simulator.
+**Test.** `reports/rebuild_revives_absent_commit`, and `DiscardedCommitTest` in the simulator. The shadow log kept a cut that etcd had lost before any
+server opened under it, which seed 147 of the random rebuilds reaches. It now keeps only the cuts under which a server has read or written.
 
 **Cost.** One more round to the nodes in a failover, whose sync the append streams no longer wait for; not timed. With three nodes left,
 200 ms more, and reads wait if no controller adds a fourth disk, until a node returns or the missing ones are declared lost. A controller

@@ -5,6 +5,7 @@
 #include "absl/strings/numbers.h"
 #include "metadata/cluster_store.h"
 #include "metadata/keys.h"
+#include "metadata/lost_copies.h"
 #include "metadata/utf8.h"
 #include "runtime/probe.h"
 
@@ -65,6 +66,20 @@ absl::Status CheckRegistered(const std::string& name, const NodeRegistration& re
     return MakeError(absl::StatusCode::kNotFound, "storage node {} is not registered", name);
   }
   return absl::OkStatus();
+}
+
+// For an etcd without a volume. If it has lost one, it does not know which nodes hold copies.
+absl::Status CheckClusterIsNew(const std::vector<KeyValue>& rebuild_entries,
+                               const std::vector<KeyValue>& node_entries) {
+  bool awaits_rebuild = !rebuild_entries.empty();
+  for (const KeyValue& entry : node_entries) {
+    pb::NodeRecord node;
+    HEXAD_RETURN_IF_ERROR(ParseRecord(entry, node));
+    awaits_rebuild |= ReportsOldEtcd(node);
+  }
+  if (!awaits_rebuild) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "etcd has lost the volume, so any node may hold copies. Finish `hexad metadata rebuild` first");
 }
 
 // A controller may save one run's position after the next run has checked its disk. If that disk was old, the position
@@ -247,6 +262,11 @@ absl::Status ClusterStore::AcceptWalDamage(const std::string& node, TimePoint de
 absl::Status ClusterStore::RemoveNode(const std::string& node, TimePoint deadline) {
   // A copy that the controller assigns before it has read the removal is replaced like that of any dead node.
   const auto edit = [&](NodeRegistration& registration, KeyValueTransaction& transaction) {
+    if (!registration.volume) {
+      HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
+                             Execute({.reads = {{kRebuildKey}, {kNodePrefix, true}}}, deadline));
+      HEXAD_RETURN_IF_ERROR(CheckClusterIsNew(result.reads[0], result.reads[1]));
+    }
     HEXAD_RETURN_IF_ERROR(CheckRegistered(node, registration));
     HEXAD_ASSIGN_OR_RETURN(const KeyValueResult index,
                            Execute({.reads = {{GetIndexPrefix(node), true}, {kHistoryKey}}}, deadline));

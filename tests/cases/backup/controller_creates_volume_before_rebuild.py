@@ -17,7 +17,7 @@ def find_fault(is_control):
         with cluster.open_connection() as connection:
             connection.execute("CREATE TABLE payments (id int PRIMARY KEY)")
             connection.execute("INSERT INTO payments SELECT generate_series(1, 100)")
-        # Avoids backup/early_rebuild_loses_engine_name.
+        # The status then lists the copies, and the nodes have the segment count.
         time.sleep(12)
         copy_nodes = sorted(copy["node"] for copy in cluster.list_copies())
         spare_nodes = sorted(set(cluster.list_names("storage")) - set(copy_nodes))

@@ -25,7 +25,7 @@ def find_fault(is_control):
             connection.execute("CREATE TABLE payments (id int PRIMARY KEY, note text)")
             connection.execute(
                 f"INSERT INTO payments SELECT id, repeat('x', 200) FROM generate_series(1, {ROW_COUNT}) id")
-        # Avoids backup/early_rebuild_loses_engine_name.
+        # The status then lists the copies, and the nodes have the segment count.
         time.sleep(12)
         nodes = sorted(list_copy_nodes(cluster, 1))
         check_setup(not list_copy_nodes(cluster, 0) & set(nodes), "expected segments 0 and 1 on different nodes")

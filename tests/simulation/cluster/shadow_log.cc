@@ -39,6 +39,8 @@ absl::Status ComparePartialCell(const Page& actual, const PartialKey& known, con
 }  // namespace
 
 void ShadowLog::AddTransaction(const RedoTransaction& transaction, Lsn first_lsn) {
+  if (!cuts_.contains(first_lsn.GetEpoch())) ReadCuts();
+  last_used_epoch_ = std::max(last_used_epoch_, first_lsn.GetEpoch());
   std::string_view operations = transaction.GetOperations();
   Lsn lsn = first_lsn;
   for (const RedoTransaction::Entry& entry : transaction.GetEntries()) {
@@ -57,13 +59,19 @@ std::vector<PageId> ShadowLog::ListPages() const {
 void ShadowLog::ReadCuts() {
   const absl::StatusOr<metadata::VolumeView> view = store_.ReadVolume(0, kNoDeadline);
   if (!view.ok() || !view->volume) return;
-  for (const pb::Cut& cut : view->volume->volume_epoch().cuts()) {
+  const pb::VolumeEpoch& volume_epoch = view->volume->volume_epoch();
+  // A rebuild of etcd may lose a cut under which no server has read or written. Any other must stay in effect.
+  std::erase_if(cuts_, [&](const auto& cut) {
+    return cut.first > std::max(last_used_epoch_, volume_epoch.pruned_epoch()) && cut.first <= volume_epoch.epoch();
+  });
+  for (const pb::Cut& cut : volume_epoch.cuts()) {
     cuts_[cut.opened_epoch()] = Lsn::FromValue(cut.last_lsn());
   }
 }
 
 ShadowLog::Version ShadowLog::ComputePage(PageId page_id, Lsn position) {
   if (!cuts_.contains(position.GetEpoch())) ReadCuts();
+  last_used_epoch_ = std::max(last_used_epoch_, position.GetEpoch());
   // Newest first, back to the last initialization.
   std::vector<RedoRecord> records;
   std::string discard_operations;

@@ -44,6 +44,8 @@ class ShadowLog {
   std::map<Lsn, WallTime> append_times_;
   // The last LSN that each cut keeps, by the epoch that it opened.
   std::map<Epoch, Lsn> cuts_;
+  // The highest in which a server has appended a record, or a page has been computed.
+  Epoch last_used_epoch_ = 0;
 };
 
 // DataLoss unless `actual`, which may be partial, agrees with the whole page `expected` in all that it has.

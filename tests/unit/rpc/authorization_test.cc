@@ -34,7 +34,7 @@ class AuthorizationTest : public RuntimeTest {
         HEXAD_RETURN_IF_ERROR(channel.SendMessage(request, kNoDeadline));
       }
     });
-    AcceptCalls<pb::DiskReportRequest, pb::MirroredRecords>();
+    AcceptCalls<pb::DiskReportRequest, pb::MirroredRecords, pb::WitnessRequest>();
     destination_.RunFiber([&] { ASSERT_THAT(server_.Listen(destination_.GetNetwork(), port_.GetAddress()), IsOk()); });
   }
 
@@ -101,7 +101,8 @@ TEST_F(AuthorizationTest, EachKindSendsOnlyWhatItNeeds) {
   EXPECT_EQ(list_permitted_kinds(pb::ClusterStatusRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::ReplaceCopyRequest()), Kinds{kOperator});
   EXPECT_EQ(list_permitted_kinds(pb::DiskReportRequest()), Kinds{kOperator});
-  EXPECT_EQ(list_permitted_kinds(pb::MirroredRecords()), Kinds{kServer});
+  EXPECT_EQ(list_permitted_kinds(pb::MirroredRecords()), (Kinds{kServer, kOperator}));
+  EXPECT_EQ(list_permitted_kinds(pb::WitnessRequest()), Kinds{kServer});
   pb::NodeStatusRequest status_request;
   EXPECT_EQ(list_permitted_kinds(status_request), (Kinds{kStorage, kController, kServer, kOperator}));
   status_request.set_snapshot("memberships");

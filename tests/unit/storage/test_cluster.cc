@@ -155,6 +155,11 @@ void TestCluster::PublishCut(const LogModel& model) {
   model_.OpenEpoch(GetVolumeEpoch().epoch());
 }
 
+void TestCluster::PublishAcceptedLoss(const LogModel& model) {
+  volume_.mutable_volume_epoch()->set_data_loss_epoch(GetVolumeEpoch().epoch() + 1);
+  PublishCut(model);
+}
+
 void TestCluster::PublishCountedCut() {
   const Lsn tail = model_.GetTail();
   RaiseEpoch();

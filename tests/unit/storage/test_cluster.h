@@ -58,6 +58,8 @@ class TestCluster {
   // Raises the epoch with a cut at `model`'s tail, and continues the log from there.
   void PublishCut(const LogModel& model);
   void PublishCutAt(Lsn last_lsn);
+  // As PublishCut, with an operator's consent to the loss of the later commits.
+  void PublishAcceptedLoss(const LogModel& model);
   // The same at the current tail, but as a recovery of format version 2, from which on records are counted.
   void PublishCountedCut();
 

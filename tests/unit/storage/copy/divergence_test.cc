@@ -71,9 +71,22 @@ TEST_F(DivergenceTest, CopyWhoseStoredPagesAreCutFails) {
   RunTest([&] {
     const LogModel kept = CommitOnNodeZeroAlone(true);
     RaiseEpoch();
-    PublishCut(kept);
+    PublishAcceptedLoss(kept);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     ExpectNodeZeroToStayFailed();
+  });
+}
+
+TEST_F(DivergenceTest, NodeKeepsCommitsThatACutDiscardsWithoutConsent) {
+  RunTest([&] {
+    const LogModel kept = CommitOnNodeZeroAlone(true);
+    const std::vector<std::string> page_files = ListFiles(0, kPageFilePrefix);
+    RaiseEpoch();
+    PublishCut(kept);
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      EXPECT_NE(GetMessage(RestartNode(0)).find("acknowledged commits have been lost"), std::string_view::npos);
+      EXPECT_EQ(ListFiles(0, kPageFilePrefix), page_files);
+    }
   });
 }
 
@@ -107,7 +120,7 @@ TEST_F(DivergenceTest, CutAboveTheBaseIsNoDivergence) {
   RunTest([&] {
     const LogModel kept = CommitOnNodeZeroAlone(false);
     RaiseEpoch();
-    PublishCut(kept);
+    PublishAcceptedLoss(kept);
     CommitChunks(kOtherVoters, 2);
     ASSERT_EQ(RestartNode(0), absl::OkStatus());
     EXPECT_TRUE(WaitUntilLevel(0));
