@@ -9,4 +9,4 @@ omits a chunk that ends above the range, and the archiver took the empty reply f
 
 **Test.** `SeededArchiverTest.FillsAGapWithTheSegmentPositionsOfAReplica`. Its first version passed without the fix, because the workload went on, and so no segment ended in the gap.
 
-**Not changed.** In that run a bulk load left all three archivers more than the servers' backlog of 64 MiB behind, several times. What limited them was not profiled. A larger `replica_backlog` should cover it.
+**Not changed.** In that run a bulk load left all three archivers more than the servers' backlog of 64 MiB behind, several times. What limited them was not profiled. See [the later fix](bulk_load_leaves_backup_gap.md).

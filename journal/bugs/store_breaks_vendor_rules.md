@@ -5,7 +5,7 @@ then or now. `S3StoreTest` uses a scripted server on loopback, `test_backup_s3.p
 
 | Rule and source | Symptom | Fix | Test |
 |---|---|---|---|
-| A new entry is durable only once its directory is synced (fsync(2)) | After `EEXIST` the parent was not synced, so a crash could lose acknowledged objects | Every creation syncs each directory from the root on | `CreationSyncsTheDirectoriesThatAnotherProcessCreated` |
+| A new entry is durable only once its directory is synced (fsync(2)) | After `EEXIST` the parent was not synced, so a crash could lose acknowledged objects | Every creation syncs each directory from the root on. `hexad init` syncs those that it creates above | `CreationSyncsTheDirectoriesThatAnotherProcessCreated` |
 | An NFS client trusts absent names and listings until the directory's attributes expire (nfs(5)) | "Latest" could be a minute old, and a standby saw false holes | `statx` with `AT_STATX_FORCE_SYNC` on each parent, before a listing and before an absence counts. Creating a file instead fails in a read-only or full store | `CachedAbsenceHidesNoObject` |
 | A hard mount blocks indefinitely (nfs(5)) | The archiver, a job or a command hung without an error | The caller leaves the thread behind after a timeout. A queued request fails only if no other has ended | `BlockedSystemCallsEndAtTheTimeout` |
 | `ENOENT` does not say which component is missing | A lost mount listed as empty | An error for a dangling link, for a root that has been a mount point and no longer is, and for a directory that vanishes during its listing. One that is simply absent is still empty, as a prefix is in S3: `StoreMonitor` detects that loss | `MissingMountIsNotAnEmptyDirectory` |
@@ -18,6 +18,8 @@ then or now. `S3StoreTest` uses a scripted server on loopback, `test_backup_s3.p
 | A signature's time may be 15 minutes off (`RequestTimeTooSkewed`) | A clock that certificates tolerate stopped the backup | Hexad signs requests itself, with the offset from the response's `Date` | `SignatureUsesTheClockOfTheService`; MinIO checks the signatures |
 | With versioning, DELETE only adds a marker ("Working with delete markers") | Retention freed nothing | The versions are deleted, and then the markers. If that is forbidden, the marker stays, and the log has a warning | MinIO, and `DeleteMarkerStaysWhileAVersionIsLocked` |
 | libcurl has no total timeout by default | At 1 KiB/s a part took hours | 30 s plus the transfer at 64 KiB/s | `SlowTransferEndsAtTheTotalTimeout` |
+
+Each of the C++ tests fails with the former stores.
 
 **Not tested.** The change to Amazon's endpoint for a learned region, and redirects between Amazon's hosts.
 

@@ -188,3 +188,20 @@ def test_emptied_store_shows_in_every_status_and_loses_nothing_when_it_returns(c
     (tmp_path / "store.away").rename(store)
     wait_for_backup(source)
     assert "intact" in source.run_command("backup", "verify").stdout
+
+
+@pytest.mark.parametrize("paused_names", [["controller"], ["server-b1"]], ids=["archivers", "replica"])
+def test_bulk_load_that_outruns_the_backlog_leaves_no_gap(create_cluster, tmp_path, paused_names):
+    cluster = create_cluster(backup=f"file://{tmp_path}/store", replicas=1, nodes_per_site=2, proxies=0,
+                             settings={"server.replica_backlog": "8MiB"})
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+    wait_for_backup(cluster)
+    cluster.pause_processes(*paused_names)
+    # About five times the backlog, and more than the sockets buffer.
+    for first_id in range(0, 40_000, 500):
+        with connection.cursor().copy("COPY notes FROM STDIN") as copy:
+            for row_id in range(first_id, first_id + 500):
+                copy.write_row((row_id, random.randbytes(500).hex()))
+    cluster.resume_processes(*paused_names)
+    assert wait_for_backup(cluster)["gap_count"] == 0

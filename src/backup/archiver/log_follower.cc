@@ -14,6 +14,7 @@ namespace {
 constexpr int kLateReplyDivisor = 10;
 // Failed attempts are repeated this often in a write period.
 constexpr int kAttemptsPerPeriod = 20;
+constexpr int kReportsPerPeriod = 4;
 
 }  // namespace
 
@@ -70,6 +71,7 @@ std::optional<pb::LogPosition> LogFollower::FetchPosition(bool needs_segment_lsn
 
 void LogFollower::Run() {
   Spawn([this] { RequestCommitsForever(); });
+  Spawn([this] { ReportProgressForever(); });
   while (true) {
     if (is_reset_pending_) {
       spool_.TrimUpTo(Lsn::GetMax());
@@ -97,6 +99,16 @@ void LogFollower::RequestCommitsForever() {
       SleepUntil(std::max(progress_time_, request_time) + period);
     }
     QueryServers(request);
+  }
+}
+
+void LogFollower::ReportProgressForever() {
+  pb::LogPositionRequest request;
+  request.set_reports_progress(true);
+  while (true) {
+    request.set_position(position_.GetValue());
+    QueryServers(request);
+    Sleep(options_.write_period / kReportsPerPeriod);
   }
 }
 

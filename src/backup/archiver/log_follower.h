@@ -44,6 +44,8 @@ class LogFollower {
   std::vector<Source> QueryServers(const pb::LogPositionRequest& request);
   // Has the writer make a commit whenever there has been none for a write period.
   [[noreturn]] void RequestCommitsForever();
+  // Has the writer retain the redo after `position_`, which a slow replica or archiver would otherwise lose.
+  [[noreturn]] void ReportProgressForever();
   void CrossKnownCuts();
   absl::Status FollowServer();
   // Until the stream fails or the spool is full, or until a replica can replace the writer as the source.

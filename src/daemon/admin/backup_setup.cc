@@ -5,6 +5,7 @@
 #include "backup/restore/restore_target.h"
 #include "config/backup_files.h"
 #include "runtime/host/command_error.h"
+#include "runtime/system/file_descriptor.h"
 
 namespace hexad {
 namespace {
@@ -48,9 +49,16 @@ std::string SplitArchiveDirectory(std::string& url) {
 
 void CreateStoreDirectory(const std::string& url) {
   const backup::StoreUrl parsed = GetValueOrThrow(backup::ParseStoreUrl(url), "use the backup's URL");
-  std::error_code error;
-  if (parsed.bucket.empty()) fs::create_directories(parsed.path, error);
-  if (error) throw CommandError("cannot create the backup's directory {}: {}", parsed.path, error.message());
+  if (!parsed.bucket.empty()) return;
+  fs::path path;
+  for (const fs::path& component : fs::path(parsed.path)) {
+    path /= component;
+    std::error_code error;
+    // The store syncs only the directories from its root on.
+    if (fs::create_directory(path, error))
+      ThrowIfError(SyncDirectoryAt(path.parent_path()), "create the backup's directory");
+    if (error) throw CommandError("cannot create the backup's directory {}: {}", parsed.path, error.message());
+  }
 }
 
 void CheckStore(const backup::StoreLocation& location) {

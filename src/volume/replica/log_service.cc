@@ -22,6 +22,8 @@ void AddLogServiceHandlers(RpcServer& server, RedoBacklog& backlog, const LogSer
         if (is_detached()) return absl::UnavailableError("this server is neither the writer nor attached to it");
         backlog.SetIsNeeded(true);
         reply.set_is_writer(host.is_writer());
+        if (request.reports_progress() && reply.is_writer())
+          backlog.RaiseArchiverLsn(Lsn::FromValue(request.position()));
         if (request.needs_commit() && reply.is_writer()) host.append_empty_commit();
         reply.set_lsn(host.get_durable_lsn().GetValue());
         if (request.needs_segment_lsns()) {

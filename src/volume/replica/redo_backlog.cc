@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kTargetFrameBytes = size_t{1} << 20;
 constexpr size_t kMaxBytesPerTrim = size_t{4} << 20;
 constexpr Duration kTrimPeriod = 1s;
+constexpr size_t kArchiverBytesFactor = 8;
+constexpr size_t kMaxArchiverBytes = size_t{1} << 30;
 
 // A lone commit's batch is mostly overhead.
 size_t CountBytes(const BatchPointer& batch) {
@@ -48,6 +50,12 @@ bool RedoBacklog::ContinueAt(Lsn position) {
   return false;
 }
 
+void RedoBacklog::RaiseArchiverLsn(Lsn lsn) {
+  const std::scoped_lock lock(mutex_);
+  // A higher one is of the history before a rollback.
+  if (lsn <= durable_lsn_.GetLsn()) archiver_lsn_ = std::max(archiver_lsn_, lsn);
+}
+
 void RedoBacklog::AddBatch(const BatchPointer& batch) {
   const TimePoint now = GetTime();
   const size_t bytes = CountBytes(batch);
@@ -75,7 +83,10 @@ bool RedoBacklog::TrimEntries(TimePoint now) {
     const Entry& entry = entries_.front();
     const size_t largest_bytes = largest_transactions_.empty() ? 0 : largest_transactions_.front().bytes;
     const bool is_expired = entry.end <= durable_lsn && (!is_needed_ || now - entry.arrival_time > kMaxBacklogAge);
-    if (!is_expired && retained_bytes_ <= max_bytes_ + 2 * largest_bytes) break;
+    const bool is_next_for_archiver = archiver_lsn_ != Lsn() && start_ <= archiver_lsn_ && archiver_lsn_ < entry.end;
+    const size_t archiver_bytes =
+        is_next_for_archiver ? std::min(kArchiverBytesFactor * max_bytes_, kMaxArchiverBytes) : 0;
+    if (!is_expired && retained_bytes_ <= max_bytes_ + 2 * largest_bytes + archiver_bytes) break;
     if (entry.end > distributed_lsn_.load() && retained_bytes_ <= max_bytes_ + max_undistributed_bytes_) break;
     if (removed_bytes >= kMaxBytesPerTrim) return false;
     const size_t bytes = CountBytes(entry.batch);

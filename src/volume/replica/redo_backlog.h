@@ -26,6 +26,9 @@ inline constexpr Duration kMaxBacklogAge = 60s;
 // follows it. A replica that falls behind it is dropped, so no replica ever slows this server. A replica's also holds
 // the log above VDL, up to `max_undistributed_bytes`, so that its recovery need not read that.
 //
+// Redo that no archiver has received would be a gap in the backup. The writer's holds that too, in eight times
+// `max_bytes` more, and at most 1 GiB more. Beyond that it is dropped, so no archiver slows this server either.
+//
 // A stream crosses a cut with a frame of its own: its `durable_lsn` is the start of the opened epoch, and its
 // `min_read_point` is the cut.
 class RedoBacklog {
@@ -48,6 +51,8 @@ class RedoBacklog {
   void SetIsNeeded(bool is_needed) { is_needed_ = is_needed; }
   // The writer's VDL, or Lsn::GetMax() if no redo is to be retained for a recovery.
   void SetDistributedLsn(Lsn lsn) { distributed_lsn_ = lsn; }
+  // An archiver has received the redo up to `lsn`.
+  void RaiseArchiverLsn(Lsn lsn);
   // Batches come in order. They are sent once the durable LSN covers them.
   void AddBatch(const BatchPointer& batch);
   // The backlog ends at a cut, and the log continues at `opened_lsn`.
@@ -99,6 +104,8 @@ class RedoBacklog {
   // Every batch and cut after `start_`.
   std::deque<Entry> entries_;
   Lsn start_ = Lsn::GetMax();
+  // Of the most advanced archiver.
+  Lsn archiver_lsn_;
   size_t retained_bytes_ = 0;
   // Each retained transaction that is larger than all later ones, so the first is the largest.
   std::deque<TransactionSize> largest_transactions_;

@@ -391,6 +391,9 @@ TEST_F(ArchiverTest, CollectionKeepsTheOldLayerOfANewSnapshot) {
     source->RunLoad(3s);
     GetCluster().GetWorkload().SetWritesEnabled(false);
     Sleep(2s);
+    // The snapshot of the last writes may rightly have a new base, and is due within four retention periods.
+    ASSERT_TRUE(WaitUntil([&] { return source->OpenArchive().GetCatalog().segments(1).log_bytes() == 0; },
+                          4 * options.retention));
     const auto get_base_layer = [&] {
       return source->OpenArchive().GetCatalog().segments(1).snapshots().rbegin()->layers(0);
     };

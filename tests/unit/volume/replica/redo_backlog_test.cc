@@ -58,6 +58,21 @@ TEST_F(RedoBacklogTest, RetainsItsSizeAndTwiceTheLargestTransaction) {
   });
 }
 
+TEST_F(RedoBacklogTest, RetainsRedoThatNoArchiverHasUpToALimit) {
+  RunTest([&] {
+    AddTransactions(5);
+    for (const Lsn lsn : {kStart + 5, kStart + 1, kStart + 1000}) backlog_.RaiseArchiverLsn(lsn);
+    AddTransactions(90);
+    EXPECT_EQ(CountRetainedBatches(), 90);
+    backlog_.RaiseArchiverLsn(kStart + 55);
+    Sleep(2s);
+    EXPECT_EQ(CountRetainedBatches(), 40);
+    AddTransactions(60);
+    Sleep(2s);
+    EXPECT_EQ(CountRetainedBatches(), 12);
+  });
+}
+
 TEST_F(RedoBacklogTest, ReleasesExpiredRedoWhileIdle) {
   RunTest([&] {
     AddTransactions(1, 100);
