@@ -34,6 +34,15 @@ an empty tree as a marker, and a transaction uses the index only if its snapshot
 **Measured** at 80ebba6 on 32 cores, three runs (`scripts/bench index --scale 0.3`): a unique index on 3,000,000 entries, under 25,000 row
 changes/s, takes 1.3 to 1.6 s. That is 1.6 to 1.9 times as fast as PostgreSQL, and the target is 2.
 
+## Without excluding writers
+
+That design never ended while transactions of over 20 ms overlapped, or while writers filled a log faster than one thread applied it. Longer
+attempts would have blocked writers for as long as the longest transaction. The build now changes states under a shared lock and waits for earlier
+writers, and writers maintain the tree after the scan, so there is one finite log (`concurrent_index_build.h`).
+
+A writer with an old plan can then commit after one with a new plan, so a log's order means nothing: each logged entry is checked against its row. Locking
+the row for that would make `NOWAIT` and `SKIP LOCKED` see the build, so both sides lock the entry instead. The figures below precede this change.
+
 ## The latency of other commits
 
 In those runs the longest time without a commit was 16 to 34 ms, but the p99 latency during the build was 104 to 250 ms. The loader kept 24 batches of

@@ -50,6 +50,8 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   // lock.
   SpinLock shared_trees_lock;
   absl::InlinedVector<TreeLock, 4> shared_trees;
+  // Those of its kShared locks that TreeLocks::MarkWriters has found. Only used under `shared_trees_lock`.
+  absl::InlinedVector<TreeId, 1> marked_trees;
 };
 
 // Wakes sessions when it is destroyed, which must be before its fiber suspends. Waking an idle loop is a system call,

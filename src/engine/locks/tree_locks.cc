@@ -52,11 +52,32 @@ void TreeLocks::AcquireExclusive(LockOwner& owner, TreeLock lock, const LockWait
   WaitForGrant(queue_lock, owner, lock, limits);
 }
 
+void TreeLocks::MarkWriters(TreeId tree) {
+  const std::scoped_lock queue_lock(mutex_);
+  for (LockOwner& owner : owners_) {
+    const std::scoped_lock list_lock(owner.shared_trees_lock);
+    const auto is_writer = [tree](TreeLock lock) { return lock.tree == tree && lock.mode == TreeLockMode::kShared; };
+    if (std::ranges::any_of(owner.shared_trees, is_writer)) owner.marked_trees.push_back(tree);
+  }
+}
+
+bool TreeLocks::HasMarkedWriter(TreeId tree) {
+  const std::scoped_lock queue_lock(mutex_);
+  for (LockOwner& owner : owners_) {
+    const std::scoped_lock list_lock(owner.shared_trees_lock);
+    if (std::ranges::count(owner.marked_trees, tree) > 0) return true;
+  }
+  return false;
+}
+
 void TreeLocks::ReleaseLastShared(LockOwner& owner) {
   const TreeLock lock = owner.shared_trees.back();
   {
     const std::scoped_lock list_lock(owner.shared_trees_lock);
     owner.shared_trees.pop_back();
+    if (!owner.marked_trees.empty() && lock.mode == TreeLockMode::kShared) [[unlikely]] {
+      owner.marked_trees.erase(std::ranges::remove(owner.marked_trees, lock.tree).begin(), owner.marked_trees.end());
+    }
   }
   if (GetQueueCount(lock.tree) > 0) [[unlikely]] {
     RemoveHolder(owner, lock);

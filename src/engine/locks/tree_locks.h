@@ -30,6 +30,10 @@ class TreeLocks {
   // Never suspends. Returns false if a tree in the same partition has a queue.
   bool TryAcquireShared(LockOwner& owner, TreeLock lock);
 
+  // Marks the kShared locks on `tree` that are held now. The second returns whether any marked one is still held.
+  void MarkWriters(TreeId tree);
+  bool HasMarkedWriter(TreeId tree);
+
   // Releases the last of `owner.shared_trees`.
   void ReleaseLastShared(LockOwner& owner);
   // `observed_lsn` covers all that the owner has read or committed.

@@ -84,6 +84,8 @@ class SessionTransaction final : public Transaction {
 
   void LockTree(TreeId tree, TreeLockMode mode) override;
   bool TryLockTree(TreeId tree, TreeLockMode mode) override;
+  void WaitForWriters(TreeId tree) override;
+  void ObserveAllCommits() override;
   void ObserveExclusiveHolders(TreeId tree) override;
   void ObserveHoldersExcludingReads(TreeId tree) override;
   TreeId CreateTree() override;

@@ -4,10 +4,13 @@
 #include "absl/cleanup/cleanup.h"
 #include "engine/error.h"
 #include "engine/transaction/session_transaction.h"
+#include "runtime/fiber.h"
 #include "runtime/probe.h"
 
 namespace hexad::engine {
 namespace {
+
+constexpr Duration kMaxWriterPollPeriod = 50ms;
 
 bool Covers(std::span<const TreeLock> held_locks, TreeLock lock) {
   return std::ranges::any_of(held_locks,
@@ -226,6 +229,22 @@ void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
   }
   engine_.tree_locks.AcquireExclusive(owner_, lock, limits);
   exclusive_trees_.push_back(lock);
+  ObserveAllCommits();
+}
+
+void SessionTransaction::WaitForWriters(TreeId tree) {
+  const TimePoint deadline = lock_timeout_ == Duration::zero() ? kNoDeadline : GetTime() + lock_timeout_;
+  engine_.tree_locks.MarkWriters(tree);
+  for (Duration pause = 1ms; engine_.tree_locks.HasMarkedWriter(tree);
+       pause = std::min(2 * pause, kMaxWriterPollPeriod)) {
+    if (GetTime() >= deadline) throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+    Sleep(pause);
+    CheckForInterruptAfterWait();
+  }
+  ObserveAllCommits();
+}
+
+void SessionTransaction::ObserveAllCommits() {
   RecordObservation(engine_.snapshots.GetLastCommitLsn());
   statement_snapshot_.Release();
 }

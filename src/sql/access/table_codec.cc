@@ -1,6 +1,9 @@
 #include "sql/access/table_codec.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
+#include <array>
 
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
@@ -8,6 +11,8 @@
 
 namespace hexad::sql {
 namespace {
+
+constexpr size_t kLogKeyPrefixBytes = engine::kMaxKeyBytes - SHA256_DIGEST_LENGTH;
 
 void CheckKeySize(const Index& index, std::string_view description, size_t size, size_t limit) {
   if (size <= limit) return;
@@ -100,20 +105,27 @@ void EncodeGeneratedKey(uint64_t unique_id, std::string& key) {
   AppendKeyColumn(TypeId::kInt8, static_cast<int64_t>(unique_id), key);
 }
 
-// The log's value is the size of the entry's key, doubled, plus one for an insertion.
-void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry, bool is_insertion) {
+// The log's key is the entry's key and value, and the log's value the size of the entry's key. If the two are too long
+// for a key, their end moves to the log's value, and a digest takes its place.
+void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry) {
+  std::string log_key = entry.key + entry.value;
   std::string log_value;
-  AppendRowColumn(TypeId::kInt8, static_cast<int64_t>(2 * entry.key.size() + (is_insertion ? 1 : 0)), log_value);
-  transaction.Put(index.tree, entry.key + entry.value, log_value);
+  AppendRowColumn(TypeId::kInt8, static_cast<int64_t>(entry.key.size()), log_value);
+  if (log_key.size() > kLogKeyPrefixBytes) {
+    log_value.append(log_key, kLogKeyPrefixBytes);
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+    SHA256(reinterpret_cast<const unsigned char*>(log_value.data()), log_value.size(), digest.data());
+    log_key.resize(kLogKeyPrefixBytes);
+    log_key.append(digest.begin(), digest.end());
+  }
+  transaction.Put(index.tree, log_key, log_value);
 }
 
-IndexChange DecodeIndexChange(std::string_view log_key, std::string_view log_value) {
-  Value header;
-  ReadRowColumn(TypeId::kInt8, log_value, header);
-  const auto key_size = static_cast<size_t>(std::get<int64_t>(header) / 2);
-  return {std::string(log_key),
-          {std::string(log_key.substr(0, key_size)), std::string(log_key.substr(key_size))},
-          std::get<int64_t>(header) % 2 == 1};
+IndexEntry DecodeIndexChange(std::string_view log_key, std::string_view log_value) {
+  Value key_size;
+  ReadRowColumn(TypeId::kInt8, log_value, key_size);
+  const std::string bytes = std::string(log_key.substr(0, kLogKeyPrefixBytes)).append(log_value);
+  return {bytes.substr(0, std::get<int64_t>(key_size)), bytes.substr(std::get<int64_t>(key_size))};
 }
 
 IndexEncoder::IndexEncoder(const Table& table, const Index& index, ExecutionContext& context)

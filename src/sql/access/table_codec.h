@@ -36,16 +36,9 @@ struct IndexEntry {
   bool operator==(const IndexEntry&) const = default;
 };
 
-// An entry of the change log of an index that is being built.
-struct IndexChange {
-  // The entry's key and value, so that a later change of the same entry replaces this one.
-  std::string log_key;
-  IndexEntry entry;
-  bool is_insertion = false;
-};
-// Logs that `entry` is inserted or erased. The transaction has locked its row.
-void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry, bool is_insertion);
-IndexChange DecodeIndexChange(std::string_view log_key, std::string_view log_value);
+// For an index that is being built: logs that `entry` is inserted or erased. The transaction has locked its row.
+void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry);
+IndexEntry DecodeIndexChange(std::string_view log_key, std::string_view log_value);
 
 // Computes the entries of rows in one index. Its session's fiber owns it.
 class IndexEncoder {

@@ -28,6 +28,29 @@ void DescribeFailingRow(const Table& table, std::span<const Value> row, const Ex
     error.detail = fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
 }
 
+// Returns false if `entry` is a duplicate that must be reported. See sql/ddl/concurrent_index_build.h.
+bool ChangeUnfinishedIndex(engine::Transaction& transaction, const Index& index, const IndexEntry& entry,
+                           bool is_insertion) {
+  if (index.state == IndexState::kAbandoned) return true;
+  if (index.state == IndexState::kBuilding) {
+    LogIndexChange(transaction, index, entry);
+    return true;
+  }
+  // The lock orders this change with the build's repair of the entry.
+  const engine::TreeId tree = index.auxiliary_trees.front();
+  std::string stored_value;
+  const bool is_key_used = transaction.LockAndGetLatest(tree, entry.key, stored_value);
+  if (!is_insertion) {
+    if (is_key_used && stored_value == entry.value) transaction.Erase(tree, entry.key);
+  } else if (!is_key_used) {
+    transaction.Put(tree, entry.key, entry.value);
+  } else if (stored_value != entry.value) {
+    if (index.state == IndexState::kEnforced) return false;
+    LogIndexChange(transaction, index, entry);
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string FormatShownValue(TypeId type, const Value& value, const ValueContext& context) {
@@ -95,7 +118,8 @@ bool TableWriter::CanChangeEntries(const Index& index) const {
 }
 
 bool TableWriter::CanDeferLocks() const {
-  return !can_change_key_ && (assignments_.empty() || !affects_foreign_keys_) &&
+  return std::ranges::all_of(table_.indexes, [](const Index& index) { return index.state == IndexState::kReady; }) &&
+         !can_change_key_ && (assignments_.empty() || !affects_foreign_keys_) &&
          std::ranges::none_of(assignments_, CallsVolatileFunction, &Assignment::value) &&
          std::ranges::none_of(checks_, CallsVolatileFunction, &Check::condition) &&
          std::ranges::none_of(changed_indexes_,
@@ -227,9 +251,8 @@ void TableWriter::ThrowUniqueViolation(const Index& index, std::span<const Value
 
 bool TableWriter::TryInsertEntry(const Index& index) {
   if (entry_.key.empty()) return true;
-  if (index.state == IndexState::kBuilding) [[unlikely]] {
-    LogIndexChange(context_->transaction, index, entry_, /*is_insertion=*/true);
-    return true;
+  if (index.state != IndexState::kReady) [[unlikely]] {
+    return ChangeUnfinishedIndex(context_->transaction, index, entry_, /*is_insertion=*/true);
   }
   if (entry_.CanConflict()) return context_->transaction.Insert(index.tree, entry_.key, entry_.value);
   context_->transaction.Put(index.tree, entry_.key, entry_.value);
@@ -238,8 +261,10 @@ bool TableWriter::TryInsertEntry(const Index& index) {
 
 void TableWriter::EraseEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return;
-  if (index.state == IndexState::kBuilding)
-    return LogIndexChange(context_->transaction, index, entry, /*is_insertion=*/false);
+  if (index.state != IndexState::kReady) [[unlikely]] {
+    ChangeUnfinishedIndex(context_->transaction, index, entry, /*is_insertion=*/false);
+    return;
+  }
   // The lock makes a concurrent insertion of the same key wait for this transaction's outcome.
   // The row has passed the check against the snapshot. Its entry would fail it if the index is newer.
   if (entry.CanConflict()) context_->transaction.LockAndGetLatest(index.tree, entry.key, discarded_value_);

@@ -26,8 +26,15 @@ struct View;
 enum class Identity : uint8_t { kNone, kByDefault, kAlways };
 enum class IndexState : uint8_t {
   kReady,
-  // CREATE INDEX CONCURRENTLY has not finished. No statement reads the index, and its `tree` is the change log.
+  // The others are the steps of CREATE INDEX CONCURRENTLY (sql/ddl/concurrent_index_build.h). No statement reads the
+  // index, and its `tree` is the change log. In this one, writers log their changes.
   kBuilding,
+  // Writers change the entries, and log those whose unique key is taken.
+  kMaintained,
+  // Such a key is a violation.
+  kEnforced,
+  // The build has failed, and writers ignore the index.
+  kAbandoned,
 };
 
 struct Column {
@@ -81,7 +88,7 @@ struct Index {
   // NULLS NOT DISTINCT.
   bool are_nulls_equal = false;
   IndexState state = IndexState::kReady;
-  // While it is being built: the tree that will hold its entries, and the log that is being applied to that.
+  // While it is being built: the tree that will hold its entries, and the first log.
   // Afterwards: an empty tree, which a snapshot has only if it has the finished index.
   std::vector<engine::TreeId> auxiliary_trees;
   std::string comment;

@@ -54,7 +54,7 @@ bool TryRebuildWithRows(ExecutionContext& context, const Table& table, uint64_t 
     }
     return read_row();
   };
-  if (std::ranges::count(new_table.indexes, IndexState::kBuilding, &Index::state) > 0) {
+  if (std::ranges::any_of(new_table.indexes, [](const Index& index) { return index.state != IndexState::kReady; })) {
     // This finishes the index, and so must wait until its build has released the table.
     BuildTable(context, new_table, read_old_or_new_row);
     DropTrees(context.transaction, *old_table);

@@ -1,7 +1,6 @@
 #include "sql/ddl/concurrent_index_build.h"
 
 #include <algorithm>
-#include <set>
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
@@ -11,16 +10,15 @@
 namespace hexad::sql {
 namespace {
 
-constexpr Duration kLockAttemptTimeout = 20ms;
-constexpr Duration kMinLockPause = 10ms;
-constexpr Duration kMaxLockPause = 200ms;
-// Of the changes in one transaction. Each may be in a leaf of its own.
-constexpr size_t kBatchChangeCount = 128;
-// The last log is applied while writers wait. If the one before it took longer than this, there is another round.
-constexpr Duration kMaxLastRoundDuration = 10ms;
-// If writers outpace the build for this many rounds in a row, they wait for the rest.
-constexpr int kMaxStalledRoundCount = 5;
-// Of the entries that a unique index cannot take yet. The scan is no snapshot, so some are not duplicates in the end.
+using engine::TreeLockMode;
+
+// Of the entries that one transaction repairs. Each may need a leaf of the index and one of the table.
+constexpr size_t kBatchEntryCount = 64;
+// Below the deadlock timeout, so that the build never makes a writer fail.
+constexpr Duration kEntryLockTimeout = 100ms;
+// For removing the index after a cancel or a timeout.
+constexpr Duration kRemovalTimeout = 1s;
+// Of the scanned entries whose unique key was taken. The scan is no snapshot, so some are not duplicates in the end.
 constexpr size_t kMaxConflictBytes = size_t{16} << 20;
 
 // Its session's fiber owns it.
@@ -33,35 +31,36 @@ class ConcurrentBuild {
         table_(std::move(table)),
         index_oid_(index_oid) {}
 
+  // Ends early if a rewrite or TRUNCATE has finished the index.
   void Run() {
-    CommitStep();
+    CommitAndWaitForWriters();
+    if (!RefreshTable()) return;
     const Table scanned_table = table_;
     Index loaded_index = GetIndex();
     BuildIndex(context_, scanned_table, loaded_index,
                [this](std::string_view key, std::string_view row_key) { AddConflict(key, row_key); });
-    if (!LockIndex()) return transaction_.DropTree(loaded_index.tree);
-    GetIndex().auxiliary_trees = {loaded_index.tree};
-
-    Duration shortest_duration = Duration::max();
-    for (int stalled_count = 0; shortest_duration > kMaxLastRoundDuration && stalled_count < kMaxStalledRoundCount;) {
-      const engine::TreeId log = StartNewLog();
-      const TimePoint start_time = GetTime();
-      if (!ApplyLog(log, /*commits_batches=*/true)) return;
-      const Duration duration = GetTime() - start_time;
-      stalled_count = duration < shortest_duration ? 0 : stalled_count + 1;
-      shortest_duration = std::min(shortest_duration, duration);
-      if (!LockIndex()) return;
-      GetIndex().auxiliary_trees.pop_back();
-      transaction_.DropTree(log);
+    if (!LockDefinition()) return transaction_.DropTree(loaded_index.tree);
+    const engine::TreeId first_log = std::exchange(GetIndex().tree, transaction_.CreateTree());
+    GetIndex().auxiliary_trees = {loaded_index.tree, first_log};
+    ChangeState(IndexState::kMaintained);
+    if (!RepairLog(first_log) || !LockDefinition()) return;
+    if (GetIndex().is_unique) {
+      const engine::TreeId second_log = GetIndex().tree;
+      ChangeState(IndexState::kEnforced);
+      if ((has_postponed_entry_ && !RepairLog(first_log)) || !RepairLog(second_log) || !RepairEntries(conflicts_) ||
+          !LockDefinition())
+        return;
     }
-    ApplyLog(GetIndex().tree, /*commits_batches=*/false);
     PublishIndex();
   }
 
   // After a failure of Run.
   void RemoveIndex() {
     block_.RestartImplicit(/*should_commit=*/false);
-    if (!LockIndex()) return;
+    BeginLatestSnapshot(context_);
+    if (!LockDefinition()) return;
+    ChangeState(IndexState::kAbandoned);
+    if (!LockDefinition()) return;
     TableChange change(context_, table_);
     change.DropIndexesIf([this](const Index& index) { return index.oid == index_oid_; }, /*is_cascade=*/false);
     change.Finish();
@@ -76,8 +75,23 @@ class ConcurrentBuild {
     BeginLatestSnapshot(context_);
   }
 
-  // Reads the table again. Returns false if a rewrite or TRUNCATE has finished the index. Throws if it is gone.
+  // A transaction that locks the table later plans its statements with the committed definition.
+  void CommitAndWaitForWriters() {
+    CommitStep();
+    transaction_.WaitForWriters(table_.primary_key.tree);
+    BeginLatestSnapshot(context_);
+  }
+
+  void ChangeState(IndexState state) {
+    GetIndex().state = state;
+    context_.catalog.StoreTable(table_);
+    CommitAndWaitForWriters();
+  }
+
+  // Keeps the table's trees from being dropped, and reads it again. Returns false if the index is finished. Throws if
+  // it is gone.
   bool RefreshTable() {
+    transaction_.LockTree(table_.primary_key.tree, TreeLockMode::kRead);
     const Table* table = context_.catalog.GetPart(table_.key)->FindTable(table_.key);
     if (table == nullptr || table->oid != table_.oid ||
         std::ranges::count(table->indexes, index_oid_, &Index::oid) == 0) {
@@ -86,76 +100,112 @@ class ConcurrentBuild {
                   table_.name);
     }
     table_ = *table;
-    return GetIndex().state == IndexState::kBuilding;
+    return GetIndex().state != IndexState::kReady;
   }
 
-  bool LockIndex() {
-    ExcludeWritersBriefly(context_, {table_.schema, table_.name});
-    BeginLatestSnapshot(context_);
+  // Excludes other schema changes, but no writer. Returns as RefreshTable does.
+  bool LockDefinition() {
+    LockTable(context_, {table_.schema, table_.name}, TreeLockMode::kShared);
     return RefreshTable();
   }
 
-  // Commits, which ends the lock. Returns the old log, which no longer changes.
-  engine::TreeId StartNewLog() {
-    Index& index = GetIndex();
-    const engine::TreeId log = std::exchange(index.tree, transaction_.CreateTree());
-    index.auxiliary_trees.push_back(log);
-    context_.catalog.StoreTable(table_);
-    CommitStep();
-    return log;
-  }
-
-  // Returns as RefreshTable does.
-  bool ApplyLog(engine::TreeId log, bool commits_batches) {
-    std::vector<IndexChange> changes;
-    for (engine::KeyRange range;; range.start = changes.back().log_key + '\0') {
-      // The lock keeps the trees from being dropped.
-      transaction_.LockTree(table_.primary_key.tree, engine::TreeLockMode::kRead);
-      if (commits_batches && !RefreshTable()) return false;
-      const engine::TreeId tree = GetIndex().auxiliary_trees.front();
-      transaction_.LockTree(tree, engine::TreeLockMode::kWriteExclusive);
-      changes.clear();
+  // `log` no longer changes. These two return as RefreshTable does.
+  bool RepairLog(engine::TreeId log) {
+    for (engine::KeyRange range;;) {
+      if (!RefreshTable()) return false;
+      std::vector<IndexEntry> entries;
       std::unique_ptr<engine::Cursor> cursor = transaction_.Scan(log, range, /*is_reverse=*/false);
-      for (std::string_view key, value; changes.size() < kBatchChangeCount && cursor->ReadNext(key, value);) {
-        transaction_.PrefetchForUpdate(tree, changes.emplace_back(DecodeIndexChange(key, value)).entry.key);
+      for (std::string_view key, value; entries.size() < kBatchEntryCount && cursor->ReadNext(key, value);) {
+        entries.push_back(DecodeIndexChange(key, value));
+        range.start = std::string(key) + '\0';
       }
       cursor.reset();
-      for (const IndexChange& change : changes) ApplyChange(tree, change.entry, change.is_insertion);
-      if (commits_batches) CommitStep();
-      if (changes.size() < kBatchChangeCount) return true;
+      if (entries.empty()) return true;
+      if (!RepairEntries(entries)) return false;
     }
   }
 
-  // The scan may or may not have seen the change.
-  void ApplyChange(engine::TreeId tree, const IndexEntry& entry, bool is_insertion) {
-    RecordProbe("sql.index_change_applied");
-    const bool is_key_used = transaction_.LockAndGetLatest(tree, entry.key, stored_value_);
-    const bool is_present = is_key_used && stored_value_ == entry.value;
-    if (entry.CanConflict() && conflicts_.erase({entry.key, entry.value}) > 0)
-      conflict_bytes_ -= GetConflictBytes(entry.key, entry.value);
-    if (is_insertion == is_present) return;
-    if (!is_insertion) return transaction_.Erase(tree, entry.key);
-    is_key_used ? AddConflict(entry.key, entry.value) : transaction_.Put(tree, entry.key, entry.value);
+  bool RepairEntries(std::span<const IndexEntry> entries) {
+    while (!entries.empty()) {
+      if (!RefreshTable()) return false;
+      entries = entries.subspan(RepairBatch(entries.first(std::min(entries.size(), kBatchEntryCount))));
+      CommitStep();
+    }
+    return true;
   }
 
-  static size_t GetConflictBytes(std::string_view key, std::string_view row_key) {
-    return 2 * sizeof(IndexEntry) + key.size() + row_key.size();
+  // Returns how many of `entries`, from the first, it has repaired.
+  size_t RepairBatch(std::span<const IndexEntry> entries) {
+    const Index& index = GetIndex();
+    const engine::TreeId tree = index.auxiliary_trees.front();
+    Row row(table_.columns.size());
+    std::vector<std::string_view> row_keys;
+    for (const IndexEntry& entry : entries) {
+      row_keys.push_back(DecodeIndexEntry(table_, index, entry.key, entry.value, row));
+      transaction_.Prefetch(tree, entry.key);
+      transaction_.Prefetch(table_.primary_key.tree, row_keys.back());
+    }
+    // Loads those pages before any lock is held.
+    transaction_.Get(tree, entries.front().key, stored_value_);
+    const size_t locked_count = LockEntries(tree, entries);
+    transaction_.ObserveAllCommits();
+    BeginLatestSnapshot(context_);
+
+    const RowCodec codec(table_);
+    const IndexEncoder encoder(table_, index, context_);
+    IndexEntry current_entry;
+    for (size_t position = 0; position < locked_count; ++position) {
+      const bool has_row = transaction_.Get(table_.primary_key.tree, row_keys[position], stored_value_);
+      if (has_row) {
+        codec.DecodeRow(row_keys[position], stored_value_, row);
+        encoder.EncodeEntry(row, row_keys[position], current_entry);
+      }
+      RepairEntry(tree, entries[position], has_row && current_entry == entries[position]);
+    }
+    return locked_count;
+  }
+
+  // Waits only for the first, and so holds no lock that a writer may need meanwhile. Returns how many it has locked.
+  size_t LockEntries(engine::TreeId tree, std::span<const IndexEntry> entries) {
+    size_t locked_count = 0;
+    try {
+      for (; locked_count < entries.size(); ++locked_count) {
+        if (locked_count <= 1) {
+          transaction_.BeginStatement(engine::Isolation::kReadCommitted, context_.deadline,
+                                      locked_count == 0 ? kEntryLockTimeout : engine::kNoWaitLockTimeout);
+        }
+        transaction_.LockAndGetLatest(tree, entries[locked_count].key, stored_value_);
+      }
+    } catch (const Error& error) {
+      if (error.sql_state != std::string_view(sql_state::kLockNotAvailable)) throw;
+      RecordProbe("sql.index_entry_locked");
+    }
+    return locked_count;
+  }
+
+  // `is_current`: the latest version of its row has this entry.
+  void RepairEntry(engine::TreeId tree, const IndexEntry& entry, bool is_current) {
+    RecordProbe("sql.index_change_applied");
+    const bool is_key_used = transaction_.LockAndGetLatest(tree, entry.key, stored_value_);
+    if (is_current == (is_key_used && stored_value_ == entry.value)) return;
+    if (!is_current) return transaction_.Erase(tree, entry.key);
+    if (!is_key_used) return transaction_.Put(tree, entry.key, entry.value);
+    if (GetIndex().state == IndexState::kEnforced) ThrowDuplicateRow(context_, table_, GetIndex(), entry.value);
+    has_postponed_entry_ = true;
   }
 
   void AddConflict(std::string_view key, std::string_view row_key) {
     RecordProbe("sql.index_build_conflict");
-    if (conflicts_.emplace(key, row_key).second) conflict_bytes_ += GetConflictBytes(key, row_key);
+    conflicts_.push_back({std::string(key), std::string(row_key)});
+    conflict_bytes_ += sizeof(IndexEntry) + key.size() + row_key.size();
     if (conflict_bytes_ > kMaxConflictBytes) ThrowDuplicateRow(context_, table_, GetIndex(), row_key);
   }
 
-  // The table is locked, and all logs are applied.
+  // No writer uses a log any longer, and those of the previous state write what those of a finished index do.
   void PublishIndex() {
     Index index = GetIndex();
-    const engine::TreeId tree = index.auxiliary_trees.front();
-    for (const auto& [key, row_key] : conflicts_) {
-      if (!transaction_.Insert(tree, key, row_key)) ThrowDuplicateRow(context_, table_, index, row_key);
-    }
-    transaction_.DropTree(std::exchange(index.tree, tree));
+    transaction_.DropTree(index.auxiliary_trees.back());
+    transaction_.DropTree(std::exchange(index.tree, index.auxiliary_trees.front()));
     index.auxiliary_trees = {transaction_.CreateTree()};
     index.state = IndexState::kReady;
     std::erase_if(table_.indexes, [this](const Index& other) { return other.oid == index_oid_; });
@@ -168,29 +218,13 @@ class ConcurrentBuild {
   TransactionBlock& block_;
   Table table_;
   const Oid index_oid_;
-  // Keys and row keys.
-  std::set<std::pair<std::string, std::string>> conflicts_;
+  std::vector<IndexEntry> conflicts_;
   size_t conflict_bytes_ = 0;
+  bool has_postponed_entry_ = false;
   std::string stored_value_;
 };
 
 }  // namespace
-
-void ExcludeWritersBriefly(ExecutionContext& context, QualifiedName table_name) {
-  const Duration lock_timeout = context.settings.GetValues().lock_timeout;
-  const TimePoint deadline = lock_timeout == Duration::zero() ? kNoDeadline : GetTime() + lock_timeout;
-  for (Duration pause = kMinLockPause;; pause = std::min(2 * pause, kMaxLockPause)) {
-    context.transaction.BeginStatement(engine::Isolation::kReadCommitted, context.deadline, kLockAttemptTimeout);
-    try {
-      LockTable(context, table_name, engine::TreeLockMode::kWriteExclusive);
-      return BeginLatestSnapshot(context);
-    } catch (const Error& error) {
-      if (error.sql_state != std::string_view(sql_state::kLockNotAvailable) || GetTime() >= deadline) throw;
-    }
-    Sleep(pause);
-    context.transaction.CheckForInterruptAfterWait();
-  }
-}
 
 void BuildIndexConcurrently(ExecutionContext& context, TransactionBlock& block, Table table, Index index) {
   index.state = IndexState::kBuilding;
@@ -201,12 +235,13 @@ void BuildIndexConcurrently(ExecutionContext& context, TransactionBlock& block, 
   std::exception_ptr failure;
   try {
     return build.Run();
-  } catch (const Error&) {
+  } catch (const Error& error) {
     failure = std::current_exception();
+    if (error.sql_state != std::string_view(sql_state::kUniqueViolation))
+      context.deadline = GetTime() + kRemovalTimeout;
   }
   try {
     context.transaction.ClearInterrupt();
-    context.deadline = GetTime() + kMaxLockPause * kMaxStalledRoundCount;
     build.RemoveIndex();
   } catch (const Error&) {
     // As in PostgreSQL, an invalid index remains until it is dropped.

@@ -1,7 +1,17 @@
-// CREATE INDEX CONCURRENTLY. While the index is in the state kBuilding, writers record the entries that they would add
-// or remove in a *change log*, which is a tree of its own. The build loads the index from a scan without locks, and
-// then applies logs, each shorter than the last, until one is short enough to apply with the writers excluded. See
-// journal/decisions/index_builds.md.
+// CREATE INDEX CONCURRENTLY. It never excludes writers. Each step commits a new IndexState, and then waits for the
+// transactions that may still write under the previous one:
+//
+//   kBuilding    Writers record the entries that they would add or remove in a *change log*, a tree of its own. The
+//                build loads the index from a scan, which may or may not see each change.
+//   kMaintained  Writers lock and change the entries themselves, so the log is complete. The build *repairs* each
+//   logged
+//                entry: it locks the entry, and makes it agree with the latest row. Writers and the build put off an
+//                entry whose unique key is taken, as the other entry may be stale.
+//   kEnforced    For a unique index. No entry is stale, so a key that is taken is a duplicate. The build repairs what
+//   was
+//                put off.
+//
+// See journal/decisions/index_builds.md.
 #pragma once
 
 #include "sql/ddl/schema_change.h"
@@ -9,11 +19,7 @@
 
 namespace hexad::sql {
 
-// Locks the table, if it exists, in the mode kWriteExclusive. Writers queue behind a waiting request, so this waits in
-// short attempts, with pauses between them.
-void ExcludeWritersBriefly(ExecutionContext& context, QualifiedName table_name);
-
-// `table` is locked in that mode, and `index` has a reserved name. Commits several transactions, but not the last.
+// `table` is locked with kShared, and `index` has a reserved name. Commits several transactions, but not the last.
 void BuildIndexConcurrently(ExecutionContext& context, TransactionBlock& block, Table table, Index index);
 
 }  // namespace hexad::sql

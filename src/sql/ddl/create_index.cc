@@ -81,8 +81,8 @@ void ExecuteCreateIndex(Binder& binder, const ast::CreateIndex& statement, Trans
   if (is_concurrent) block.CheckOutsideBlock("CREATE INDEX CONCURRENTLY");
   CheckIndexColumnCount(statement.n_index_params + statement.n_index_including_params);
   const QualifiedName table_name = GetQualifiedName(*statement.relation);
-  if (is_concurrent) ExcludeWritersBriefly(context, table_name);
-  Table table = LockExistingTable(context, table_name, engine::TreeLockMode::kWriteExclusive);
+  Table table = LockExistingTable(
+      context, table_name, is_concurrent ? engine::TreeLockMode::kShared : engine::TreeLockMode::kWriteExclusive);
   std::vector<std::string_view> expression_names;
   Index index = DescribeNamedKeys(binder, statement, table, expression_names);
   if (statement.if_not_exists != 0) {

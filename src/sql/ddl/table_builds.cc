@@ -145,7 +145,9 @@ void ReplaceTrees(engine::Transaction& transaction, const Table& table, const Ta
 }
 
 void DropIndexTrees(engine::Transaction& transaction, const Table& table, const Index& index) {
-  transaction.DropBoundedTree(index.tree, GetMaxEntryBytes(table, index));
+  // The entries of a change log are larger.
+  transaction.DropBoundedTree(index.tree,
+                              index.state == IndexState::kReady ? GetMaxEntryBytes(table, index) : SIZE_MAX);
   for (const engine::TreeId tree : index.auxiliary_trees) transaction.DropTree(tree);
 }
 

@@ -3,7 +3,6 @@
 
 Usage: concurrent_unique_index_refuses_long_keys.py BINARY [control]. The control's keys have 1,000 bytes, not 1,500.
 """
-# xfail: known issue
 from concurrent.futures import ThreadPoolExecutor
 
 from cases.sql.harness import Fault, run_case

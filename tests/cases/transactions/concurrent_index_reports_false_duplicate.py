@@ -3,7 +3,6 @@
 
 Usage: concurrent_index_reports_false_duplicate.py BINARY [control]. The control updates no primary key.
 """
-# xfail: known issue
 from cases.sql.harness import Fault, encode_query, run_case, wait_until
 from cases.support.script import check_setup
 

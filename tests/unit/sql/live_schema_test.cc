@@ -501,6 +501,34 @@ TEST(ConcurrentIndexTest, WaitForAnOpenTransactionDelaysOtherWritersOnlyBriefly)
   });
 }
 
+TEST(ConcurrentIndexTest, BuildEndsBesideOverlappingTransactionsAndDelaysNone) {
+  for (const char* kind : {"INDEX", "UNIQUE INDEX"}) {
+    RunWithServer([kind](TestServer& server) {
+      constexpr int kRowCount = 12;
+      TestClient builder(server);
+      CreateNumberedTable(builder, kRowCount);
+      builder.Query("DROP INDEX t_k_idx");
+      std::deque<TestClient> writers;
+      for (int index = 0; index < 3; ++index) writers.emplace_back(server).Query("SET lock_timeout = '1ms'; BEGIN");
+      std::string response;
+      int next_key = 1000;
+      // Each transaction lasts 3 s, spans the build's steps, and changes its own rows in each round.
+      for (int round = 0; round < 30; ++round, Sleep(1s)) {
+        for (int index = 0; index < 3; ++index) {
+          const int id = 1 + 3 * (round % 4) + index;
+          EXPECT_EQ(writers[index].Query(fmt::format("UPDATE t SET k = {} WHERE id = {}", ++next_key, id)), "UPDATE 1");
+        }
+        writers[round % 3].Query(round % 5 == 0 ? "ROLLBACK; BEGIN; SET lock_timeout = '1ms'" : "COMMIT; BEGIN");
+        if (round == 0) builder.StartQuery(fmt::format("CREATE {} CONCURRENTLY ON t (k)", kind), response);
+      }
+      EXPECT_EQ(response, "CREATE INDEX");
+      for (TestClient& writer : writers) writer.Query("COMMIT");
+      ExpectIndexMatchesTable(builder);
+      VerifyContents(server);
+    });
+  }
+}
+
 TEST(ConcurrentIndexTest, FailoverAtAnyMomentLeavesNoWrongIndexAndNoLeakedPage) {
   for (const Duration delay : {0ms, 200ms, 500ms, 900ms, 1500ms}) {
     const auto fail_during_build = [delay](TestServer& first_server) {

@@ -1,0 +1,14 @@
+# Writers outpaced CREATE INDEX CONCURRENTLY
+
+**Found by** an independent, model-run test of 0.3.0.
+
+**Symptom.** Each round of its change log was longer than the last.
+
+**Cause.** One thread applied what all writers logged, until a log was short.
+
+**Fix.** After the scan, writers maintain the tree themselves, so the log ends. [The decision](../decisions/index_builds.md#without-
+excluding-writers) has the design.
+
+**Test.** `limits/writers_outpace_concurrent_index`.
+
+**Cost.** Each logged entry reads its row. The build was not timed again.
