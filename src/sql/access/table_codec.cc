@@ -105,27 +105,29 @@ void EncodeGeneratedKey(uint64_t unique_id, std::string& key) {
   AppendKeyColumn(TypeId::kInt8, static_cast<int64_t>(unique_id), key);
 }
 
-// The log's key is the entry's key and value, and the log's value the size of the entry's key. If the two are too long
-// for a key, their end moves to the log's value, and a digest takes its place.
-void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry) {
+// The log's key is the entry's key and value. Its value is the size of the entry's key, doubled, plus one for an
+// insertion. The end of a key that is too long moves to the value, and a digest takes its place.
+void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry, bool is_insertion) {
   std::string log_key = entry.key + entry.value;
   std::string log_value;
-  AppendRowColumn(TypeId::kInt8, static_cast<int64_t>(entry.key.size()), log_value);
+  AppendRowColumn(TypeId::kInt8, static_cast<int64_t>(2 * entry.key.size() + (is_insertion ? 1 : 0)), log_value);
   if (log_key.size() > kLogKeyPrefixBytes) {
     log_value.append(log_key, kLogKeyPrefixBytes);
+    const std::string hashed_bytes = fmt::format("{} {}", entry.key.size(), log_key);
     std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-    SHA256(reinterpret_cast<const unsigned char*>(log_value.data()), log_value.size(), digest.data());
+    SHA256(reinterpret_cast<const unsigned char*>(hashed_bytes.data()), hashed_bytes.size(), digest.data());
     log_key.resize(kLogKeyPrefixBytes);
     log_key.append(digest.begin(), digest.end());
   }
   transaction.Put(index.tree, log_key, log_value);
 }
 
-IndexEntry DecodeIndexChange(std::string_view log_key, std::string_view log_value) {
-  Value key_size;
-  ReadRowColumn(TypeId::kInt8, log_value, key_size);
+IndexChange DecodeIndexChange(std::string_view log_key, std::string_view log_value) {
+  Value header;
+  ReadRowColumn(TypeId::kInt8, log_value, header);
+  const auto key_size = static_cast<size_t>(std::get<int64_t>(header) / 2);
   const std::string bytes = std::string(log_key.substr(0, kLogKeyPrefixBytes)).append(log_value);
-  return {bytes.substr(0, std::get<int64_t>(key_size)), bytes.substr(std::get<int64_t>(key_size))};
+  return {{bytes.substr(0, key_size), bytes.substr(key_size)}, std::get<int64_t>(header) % 2 == 1};
 }
 
 IndexEncoder::IndexEncoder(const Table& table, const Index& index, ExecutionContext& context)

@@ -36,9 +36,14 @@ struct IndexEntry {
   bool operator==(const IndexEntry&) const = default;
 };
 
-// For an index that is being built: logs that `entry` is inserted or erased. The transaction has locked its row.
-void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry);
-IndexEntry DecodeIndexChange(std::string_view log_key, std::string_view log_value);
+// An entry of the change log of an index that is being built. A later change of the same entry replaces it.
+struct IndexChange {
+  IndexEntry entry;
+  bool is_insertion = false;
+};
+// Logs that `entry` is inserted or erased. The transaction has locked its row.
+void LogIndexChange(engine::Transaction& transaction, const Index& index, const IndexEntry& entry, bool is_insertion);
+IndexChange DecodeIndexChange(std::string_view log_key, std::string_view log_value);
 
 // Computes the entries of rows in one index. Its session's fiber owns it.
 class IndexEncoder {

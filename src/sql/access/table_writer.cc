@@ -33,7 +33,7 @@ bool ChangeUnfinishedIndex(engine::Transaction& transaction, const Index& index,
                            bool is_insertion) {
   if (index.state == IndexState::kAbandoned) return true;
   if (index.state == IndexState::kBuilding) {
-    LogIndexChange(transaction, index, entry);
+    LogIndexChange(transaction, index, entry, is_insertion);
     return true;
   }
   // The lock orders this change with the build's repair of the entry.
@@ -46,7 +46,7 @@ bool ChangeUnfinishedIndex(engine::Transaction& transaction, const Index& index,
     transaction.Put(tree, entry.key, entry.value);
   } else if (stored_value != entry.value) {
     if (index.state == IndexState::kEnforced) return false;
-    LogIndexChange(transaction, index, entry);
+    LogIndexChange(transaction, index, entry, is_insertion);
   }
   return true;
 }

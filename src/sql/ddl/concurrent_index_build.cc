@@ -13,7 +13,7 @@ namespace {
 using engine::TreeLockMode;
 
 // Of the entries that one transaction repairs. Each may need a leaf of the index and one of the table.
-constexpr size_t kBatchEntryCount = 64;
+constexpr size_t kBatchEntryCount = 128;
 // Below the deadlock timeout, so that the build never makes a writer fail.
 constexpr Duration kEntryLockTimeout = 100ms;
 // For removing the index after a cancel or a timeout.
@@ -113,14 +113,24 @@ class ConcurrentBuild {
   bool RepairLog(engine::TreeId log) {
     for (engine::KeyRange range;;) {
       if (!RefreshTable()) return false;
-      std::vector<IndexEntry> entries;
+      const engine::TreeId tree = GetIndex().auxiliary_trees.front();
+      std::vector<IndexChange> changes;
       std::unique_ptr<engine::Cursor> cursor = transaction_.Scan(log, range, /*is_reverse=*/false);
-      for (std::string_view key, value; entries.size() < kBatchEntryCount && cursor->ReadNext(key, value);) {
-        entries.push_back(DecodeIndexChange(key, value));
+      for (std::string_view key, value; changes.size() < kBatchEntryCount && cursor->ReadNext(key, value);) {
+        changes.push_back(DecodeIndexChange(key, value));
         range.start = std::string(key) + '\0';
       }
       cursor.reset();
-      if (entries.empty()) return true;
+      if (changes.empty()) return true;
+      // A change that followed the logged one without being logged has reached the tree, through the scan or its
+      // writer. So an entry on which the two agree is right.
+      std::vector<IndexEntry> entries;
+      for (const IndexChange& change : changes) transaction_.Prefetch(tree, change.entry.key);
+      for (auto& [entry, is_insertion] : changes) {
+        const bool is_present = transaction_.Get(tree, entry.key, stored_value_) && stored_value_ == entry.value;
+        if (is_present != is_insertion) entries.push_back(std::move(entry));
+      }
+      if (entries.empty()) CommitStep();
       if (!RepairEntries(entries)) return false;
     }
   }
@@ -138,30 +148,30 @@ class ConcurrentBuild {
   size_t RepairBatch(std::span<const IndexEntry> entries) {
     const Index& index = GetIndex();
     const engine::TreeId tree = index.auxiliary_trees.front();
-    Row row(table_.columns.size());
-    std::vector<std::string_view> row_keys;
-    for (const IndexEntry& entry : entries) {
-      row_keys.push_back(DecodeIndexEntry(table_, index, entry.key, entry.value, row));
-      transaction_.Prefetch(tree, entry.key);
-      transaction_.Prefetch(table_.primary_key.tree, row_keys.back());
-    }
-    // Loads those pages before any lock is held.
-    transaction_.Get(tree, entries.front().key, stored_value_);
     const size_t locked_count = LockEntries(tree, entries);
     transaction_.ObserveAllCommits();
     BeginLatestSnapshot(context_);
+    Row row(table_.columns.size());
+    std::vector<std::string_view> row_keys;
+    for (const IndexEntry& entry : entries.first(locked_count)) {
+      row_keys.push_back(DecodeIndexEntry(table_, index, entry.key, entry.value, row));
+      transaction_.Prefetch(table_.primary_key.tree, row_keys.back());
+    }
 
     const RowCodec codec(table_);
     const IndexEncoder encoder(table_, index, context_);
     IndexEntry current_entry;
+    std::vector<bool> are_current;
     for (size_t position = 0; position < locked_count; ++position) {
       const bool has_row = transaction_.Get(table_.primary_key.tree, row_keys[position], stored_value_);
       if (has_row) {
         codec.DecodeRow(row_keys[position], stored_value_, row);
         encoder.EncodeEntry(row, row_keys[position], current_entry);
       }
-      RepairEntry(tree, entries[position], has_row && current_entry == entries[position]);
+      are_current.push_back(has_row && current_entry == entries[position]);
     }
+    for (size_t position = 0; position < locked_count; ++position)
+      RepairEntry(tree, entries[position], are_current[position]);
     return locked_count;
   }
 
