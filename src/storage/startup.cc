@@ -6,6 +6,7 @@
 
 #include "metadata/lost_copies.h"
 #include "protocol/cuts.h"
+#include "protocol/log_segment.h"
 #include "rpc/rpc_client.h"
 #include "runtime/authenticator.h"
 #include "runtime/backoff.h"
@@ -240,6 +241,8 @@ class Startup {
         "lose "
         "commits";
     for (const pb::Membership& membership : view.memberships) {
+      // An unused log segment holds no commit.
+      if (membership.segment() == kLogSegment && view.volume && !UsesLogSegment(view.volume->volume_epoch())) continue;
       const QuorumRule rule(membership);
       const MemberSet remaining = rule.SelectMembers([&](size_t index) {
         const pb::Copy& copy = rule.GetMembers()[index];

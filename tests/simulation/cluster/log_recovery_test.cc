@@ -40,6 +40,23 @@ TEST_P(LogRecoveryTest, RedistributedCommitOutlivesTheLogSegment) {
   });
 }
 
+TEST_P(LogRecoveryTest, DamagedLogNodesStartWhileTheLogIsUnused) {
+  RunTest([&] {
+    SetLogNodesDraining(true);
+    ASSERT_TRUE(RestartWriter());
+    ASSERT_FALSE(UsesLogSegment(ReadVolumeEpoch()));
+    for (Machine* node : scenario_.GetLogNodes()) {
+      node->CutPower();
+      node->GetDisk().CorruptByte("manifest", 12);
+      node->Restart();
+    }
+    Sleep(3s);
+    EXPECT_EQ(GetProbeCount("storage.disk_retired"), scenario_.GetLogNodes().size());
+    ASSERT_TRUE(RestartWriter());
+    ExpectMarker('a');
+  });
+}
+
 // With a site down and a data node stalled, VDL stands still.
 TEST_P(LogRecoveryTest, KeptLogSpansSeveralCutsThatAreNotPruned) {
   RunTest([&] {
