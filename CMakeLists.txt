@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(hexad VERSION 0.3.0 LANGUAGES C CXX)
+project(hexad VERSION 0.4.0 LANGUAGES C CXX)
 
 option(HEXAD_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 # The presets turn it on. It saves 15% of the session threads' time, and makes each relink of `hexad` take ten more

@@ -33,10 +33,9 @@ def create_parameter(name):
     return pytest.param(name, marks=[mark] if name in OPEN_CASES else [])
 
 
-def list_documented_tests():
-    """Returns the names in the last column of the tables of known issues and limits."""
-    lines = [line for name in ("known_issues", "limits")
-             for line in (REPOSITORY / f"docs/{name}.md").read_text().splitlines() if line.startswith("| ")]
+def list_documented_tests(*paths):
+    """Returns the names of tests in the last column of the tables in `paths`."""
+    lines = [line for path in paths for line in (REPOSITORY / path).read_text().splitlines() if line.startswith("| ")]
     return {name for line in lines for name in re.findall(r"KnownIssue\.\w+|test_\w+|\w+/\w+", line.split("|")[-2])}
 
 
@@ -53,7 +52,12 @@ def list_expected_pytest_failures():
 
 
 def test_expected_failures_are_the_documented_ones():
-    assert list_documented_tests() == OPEN_CASES | list_expected_ctest_failures() | list_expected_pytest_failures()
+    assert list_documented_tests("docs/known_issues.md", "docs/limits.md") == (
+        OPEN_CASES | list_expected_ctest_failures() | list_expected_pytest_failures())
+
+
+def test_readme_lists_every_known_issue():
+    assert list_documented_tests("README.md") == list_documented_tests("docs/known_issues.md")
 
 
 def run_case(name, *arguments):
