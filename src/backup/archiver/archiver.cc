@@ -253,8 +253,8 @@ class Archiver::Components {
     if (spool_.IsEmpty() || lineage_ == Lineage::kUnknown) return absl::OkStatus();
     if (GetTime() - *wait_start_time_ < GetTakeoverDelay()) return absl::OkStatus();
     wait_start_time_.reset();
-    write_status_ = CheckCreationIsExclusive(archive_->GetStore());
-    HEXAD_RETURN_IF_ERROR(write_status_);
+    if (absl::Status status = CheckCreationIsExclusive(archive_->GetStore()); !status.ok())
+      return write_status_ = status;
     term_.emplace(CreateTermContext());
     return absl::OkStatus();
   }
@@ -263,13 +263,13 @@ class Archiver::Components {
 
   absl::Status ReadStore() {
     const TimePoint start_time = GetTime();
-    const uint64_t previous_id = GetCatalog().log_id();
+    const uint64_t previous_lsn = GetHead(GetCatalog()).lsn();
     if (IsHeadOfArchive(recorded_head_, options_.store_url, archive_->GetStore())) {
       monitor_->SetRecordedLogNumber(recorded_head_.log_number());
     }
     absl::Status status = monitor_->ReadStore();
     UpdateLineage();
-    if (GetCatalog().log_id() != previous_id) write_status_ = absl::OkStatus();
+    if (GetHead(GetCatalog()).lsn() != previous_lsn) write_status_ = absl::OkStatus();
     if (status.ok()) last_read_time_ = start_time;
     return status;
   }
@@ -508,7 +508,7 @@ class Archiver::Components {
 
   Event wakeup_;
   absl::Status previous_step_status_;
-  // Of this archiver's last write, until another archiver has written.
+  // Of this archiver's last write, until another archiver has extended the log.
   absl::Status write_status_;
   TimePoint next_warning_time_;
   mutable std::mutex status_mutex_;

@@ -23,10 +23,10 @@ class WaitDescriber {
   // From the cause that explains the most to the one that explains the least.
   [[nodiscard]] std::string Describe() const {
     for (const auto describe :
-         {&WaitDescriber::DescribeOldEtcd, &WaitDescriber::DescribeReadQuorum, &WaitDescriber::DescribeIncompleteLog,
-          &WaitDescriber::DescribeWriteQuorum, &WaitDescriber::DescribeEtcd, &WaitDescriber::DescribeNoWriter,
-          &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace, &WaitDescriber::DescribePlacement,
-          &WaitDescriber::DescribeGrowth}) {
+         {&WaitDescriber::DescribeRefusedRestore, &WaitDescriber::DescribeOldEtcd, &WaitDescriber::DescribeReadQuorum,
+          &WaitDescriber::DescribeIncompleteLog, &WaitDescriber::DescribeWriteQuorum, &WaitDescriber::DescribeEtcd,
+          &WaitDescriber::DescribeNoWriter, &WaitDescriber::DescribeRefusedDisk, &WaitDescriber::DescribeRebuildSpace,
+          &WaitDescriber::DescribePlacement, &WaitDescriber::DescribeGrowth}) {
       if (std::string wait = (this->*describe)(); !wait.empty()) return wait;
     }
     return "";
@@ -84,6 +84,10 @@ class WaitDescriber {
     if (refusing == storage_.nodes().end()) return "Run " + command;
     return fmt::format("{} refuses to start, because {}. Correct that, and run {}", refusing->name(),
                        refusing->refusal(), command);
+  }
+
+  [[nodiscard]] std::string DescribeRefusedRestore() const {
+    return storage_.has_volume() && storage_.restore().is_running() ? DescribeRestore(storage_.restore()) : "";
   }
 
   [[nodiscard]] std::string DescribeOldEtcd() const {

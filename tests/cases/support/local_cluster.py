@@ -45,7 +45,8 @@ class LocalCluster(ClusterDirectory):
         self.destroy_cluster()
 
     def bring_up(self):
-        self.run_command("local", "up", *self.up_arguments, *format_up_arguments(**get_etcd_flags()))
+        etcd_flags = {} if "--etcd-members" in self.up_arguments else get_etcd_flags()
+        self.run_command("local", "up", *self.up_arguments, *format_up_arguments(**etcd_flags))
         self.dsn = self.format_dsn()
 
     def destroy_cluster(self):
