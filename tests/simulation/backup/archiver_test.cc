@@ -636,8 +636,9 @@ TEST_F(ArchiverTest, FullStoreFreesWhatALowerRetentionHasExpired) {
     source->SetRetention(2s);
     for (Machine* controller : GetCluster().GetControllers()) controller->Restart();
     source->RequireCurrentBackup();
-    source->RunLoad(5s);
-    EXPECT_LT(store.CountBytes(), capacity_bytes / 2);
+    // The log of the outage expires once the snapshots that follow it have passed the horizon.
+    source->RunLoad(12s);
+    EXPECT_LT(store.CountBytes(), capacity_bytes / 3);
     source->CheckRandomRestores(5);
   });
 }
