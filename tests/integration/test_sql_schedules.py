@@ -14,6 +14,7 @@ import time
 
 import pytest
 
+from database_checks import check_indexes
 from harness import DEFAULT_TIMEOUT_S
 from schedule_generator import SCHEMAS, Statement, StatementGenerator
 from sql_client import Response, SqlClient, create_reference_database
@@ -156,6 +157,7 @@ class Schedule:
                           if session.is_in_block and not session.statement]:
             self.run_statement(indexes[0], Statement("COMMIT"))
         self.compare_committed_rows()
+        check_indexes(self.hexad.observer)
 
     def draw_statement(self, index):
         session = self.sessions[index]

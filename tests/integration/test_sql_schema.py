@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from psycopg import pq
 
+from database_checks import check_database
 from schema_generator import ForeignKeyGenerator, SchemaChangeGenerator, ValueExpressionGenerator
 from sql_client import SqlClient, create_reference_database
 from sql_generator import Statement
@@ -68,7 +69,7 @@ def test_minimum_of_equal_numerics_is_one_that_a_postgres_plan_returns(clients):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_schema_changes_match_postgres(clients, seed):
+def test_random_schema_changes_match_postgres(cluster, postgres, clients, seed):
     generator = SchemaChangeGenerator(seed)
     for text in generator.list_setup_statements():
         assert compare_responses(clients, Statement(text)).sql_state is None
@@ -88,10 +89,11 @@ def test_random_schema_changes_match_postgres(clients, seed):
             generator.column_types = column_types
             success_count += 1
     assert success_count > STATEMENTS_PER_SEED / 3
+    check_database(cluster.dsn, create_reference_database(postgres.dsn))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_foreign_key_changes_match_postgres(clients, seed):
+def test_random_foreign_key_changes_match_postgres(cluster, postgres, clients, seed):
     generator = ForeignKeyGenerator(seed)
     for text in generator.list_setup_statements():
         assert compare_responses(clients, Statement(text)).sql_state is None
@@ -103,6 +105,8 @@ def test_random_foreign_key_changes_match_postgres(clients, seed):
         if response.transaction_status == pq.TransactionStatus.INERROR:
             compare_responses(clients, Statement("ROLLBACK"))
     assert sql_states >= {None, "23503"}
+    compare_responses(clients, Statement("COMMIT"))
+    check_database(cluster.dsn, create_reference_database(postgres.dsn))
 
 
 @pytest.mark.parametrize("seed", SEEDS)

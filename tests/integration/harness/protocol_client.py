@@ -43,8 +43,12 @@ def encode_parse(statement, text):
     return encode_message(b"P", f"{statement}\0{text}\0\0\0".encode())
 
 
+def encode_parameter(value):
+    return struct.pack("!i", -1) if value is None else struct.pack("!i", len(value.encode())) + value.encode()
+
+
 def encode_bind(portal, statement, parameters=()):
-    values = b"".join(struct.pack("!i", len(value.encode())) + value.encode() for value in parameters)
+    values = b"".join(map(encode_parameter, parameters))
     header = f"{portal}\0{statement}\0".encode() + struct.pack("!hh", 0, len(parameters))
     return encode_message(b"B", header + values + b"\0\0")
 
