@@ -104,10 +104,15 @@ void ClientChannel::WaitForInput() {
   if (reader_.GetBufferedBytes().empty()) FillInput(/*is_between_statements=*/true);
 }
 
-void ClientChannel::Rewind(const Checkpoint& checkpoint) {
-  reader_.Rewind(checkpoint.payload);
+void ClientChannel::DiscardOutputSince(const Checkpoint& checkpoint) {
+  if (checkpoint.flush_count != flush_count_) return;
   output_.TruncateUnsealed(checkpoint.unsealed_bytes);
   completion_begin_ = completion_end_ = 0;
+}
+
+void ClientChannel::Rewind(const Checkpoint& checkpoint) {
+  reader_.Rewind(checkpoint.payload);
+  DiscardOutputSince(checkpoint);
   barrier_ = checkpoint.barrier;
   pending_statement_ = checkpoint.pending_statement;
   pending_catalog_lsn_ = checkpoint.pending_catalog_lsn;
@@ -206,6 +211,7 @@ void ClientChannel::AppendCloseComplete() {
 void ClientChannel::DiscardTrailingCompletion() { output_.TruncateUnsealed(CountBytesBeforeTrailingCompletion()); }
 
 void ClientChannel::AppendError(const engine::Error& error) {
+  copy_bytes_.reset();
   {
     const std::scoped_lock lock(cancel_mutex_);
     cancel_offset_ = 0;
@@ -251,6 +257,7 @@ void ClientChannel::Flush() {
   // A commit since the reads proves leadership once it is durable, and saves a round.
   if (barrier_.needs_leadership) barrier_.needs_leadership = session_->TakeOutputBarrier().needs_leadership;
   output_.Seal(barrier_);
+  ++flush_count_;
   completion_begin_ = completion_end_ = 0;
   barrier_.needs_leadership = false;
 }
@@ -342,6 +349,7 @@ void ClientChannel::AppendCopyResponse(BackendMessage type, size_t column_count)
 
 void ClientChannel::BeginCopyIn(size_t column_count) {
   AppendCopyResponse(BackendMessage::kCopyInResponse, column_count);
+  copy_bytes_ = 0;
   Flush();
 }
 
@@ -351,8 +359,10 @@ std::optional<std::string_view> ClientChannel::ReceiveCopyData() {
     const Message message = ReadMessage(/*is_between_statements=*/false);
     switch (message.type) {
       case FrontendMessage::kCopyData:
+        copy_bytes_ = copy_bytes_.value_or(0) + message.payload.size();
         return message.payload;
       case FrontendMessage::kCopyDone:
+        copy_bytes_.reset();
         return std::nullopt;
       case FrontendMessage::kCopyFail:
         throw engine::Error(sql_state::kQueryCanceled, "COPY from stdin failed: {}",

@@ -31,6 +31,7 @@ class ClientChannel final : public sql::Client {
     engine::OutputBarrier barrier;
     const sql::PreparedStatement* pending_statement = nullptr;
     Lsn pending_catalog_lsn;
+    uint64_t flush_count = 0;
   };
 
   ClientChannel(const Stream& stream, MessageReader& reader, OutputQueue& output, const FrontendOptions& options)
@@ -67,6 +68,8 @@ class ClientChannel final : public sql::Client {
   // True while ReceiveMessage waits for the client between statements.
   [[nodiscard]] bool IsIdle() const { return is_idle_; }
   [[nodiscard]] uint64_t GetReceivedMessageCount() const { return received_message_count_; }
+  // During COPY FROM, the bytes of its data that were received since the last call. Otherwise std::nullopt.
+  std::optional<size_t> TakeCopyProgress() { return copy_bytes_ ? std::exchange(copy_bytes_, 0) : std::nullopt; }
 
   // The next message as PeekWholeMessage gives it, if ReceiveMessage would return it without flushing, suspending or
   // throwing.
@@ -76,10 +79,12 @@ class ClientChannel final : public sql::Client {
   }
   // `payload` is that of the message that was received last.
   [[nodiscard]] Checkpoint GetCheckpoint(std::string_view payload) const {
-    return {payload, output_.GetUnsealedBytes(), barrier_, pending_statement_, pending_catalog_lsn_};
+    return {payload, output_.GetUnsealedBytes(), barrier_, pending_statement_, pending_catalog_lsn_, flush_count_};
   }
   // Discards the output since `checkpoint`, and receives its message again. There has been no flush or read since.
   void Rewind(const Checkpoint& checkpoint);
+  // Does nothing if there has been a flush since `checkpoint`.
+  void DiscardOutputSince(const Checkpoint& checkpoint);
 
   // Makes the unflushed output wait for all that the session has observed.
   void HoldForObservations() { HoldFor(session_->GetObservations()); }
@@ -194,6 +199,8 @@ class ClientChannel final : public sql::Client {
   bool is_idle_ = false;
   bool is_between_requests_ = true;
   uint64_t received_message_count_ = 0;
+  uint64_t flush_count_ = 0;
+  std::optional<size_t> copy_bytes_;
 
   // Guards the two offsets and `marked_stream_`, and orders the changes that they cause to the session's interrupt
   // flag.

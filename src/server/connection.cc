@@ -18,6 +18,8 @@ constexpr uint64_t kReachabilityCheckInterval = 4;
 constexpr size_t kMinBlockingInputBytes = size_t{4} << 10;
 // A client is probed once this many consecutive checks have found such input.
 constexpr uint64_t kBlockedChecksBeforeProbe = 3;
+// A COPY that reads this much between two checks soon reaches the end of the stream, and is spared the probe's notice.
+constexpr size_t kMinUnblockedCopyBytes = size_t{1} << 20;
 // If a loop has been idle more recently than this, its unfinished commits are considered to be waiting.
 constexpr Duration kMinComputingBusyPeriod = 10ms;
 // The disconnection checks for which a commit on a continuously busy loop defers a cancellation.
@@ -139,9 +141,12 @@ void Connection::CloseIfDisconnected() {
   } else if (!channel_.IsIdle()) {
     channel_.CloseIfDisconnected();
   }
-  const bool is_input_blocked = !channel_.IsIdle() && stream_->CountUnreadBytes() >= kMinBlockingInputBytes;
+  const std::optional<size_t> copy_bytes = channel_.TakeCopyProgress();
+  const bool is_input_blocked = !channel_.IsIdle() && copy_bytes.value_or(0) < kMinUnblockedCopyBytes &&
+                                stream_->CountUnreadBytes() >= kMinBlockingInputBytes;
   blocked_check_count_ = is_input_blocked ? blocked_check_count_ + 1 : 0;
-  if (blocked_check_count_ >= kBlockedChecksBeforeProbe && !output_.IsClosed()) output_.RequestProbe();
+  if (blocked_check_count_ >= kBlockedChecksBeforeProbe && !output_.IsClosed())
+    output_.RequestProbe(/*is_copying=*/copy_bytes.has_value());
 }
 
 void Connection::OpenSession() {

@@ -71,9 +71,10 @@ void OutputQueue::RemoveRanges(size_t range_count) {
   for (SealedRange& range : ranges_) range.end -= removed_bytes;
 }
 
-void OutputQueue::RequestProbe() {
+void OutputQueue::RequestProbe(bool is_copying) {
   if (!ranges_.empty() || !bytes_in_flight_.empty()) return;
   is_probe_requested_ = true;
+  is_probe_notice_ = is_copying;
   sender_event_.Notify();
 }
 
@@ -166,10 +167,15 @@ bool OutputQueue::SendReleasedRanges() {
   return SendBytesInFlight();
 }
 
-// Repeats a parameter that never changes. The protocol permits this message at any time.
+// The protocol permits both messages at any time. The parameter never changes.
 bool OutputQueue::SendProbe() {
   RecordProbe("server.client_probed");
-  MessageWriter(BackendMessage::kParameterStatus, bytes_in_flight_).AddString("integer_datetimes").AddString("on");
+  if (is_probe_notice_) {
+    const engine::Error notice(sql_state::kSuccessfulCompletion, "COPY is in progress; checking the connection");
+    AppendDiagnostic(BackendMessage::kNoticeResponse, "DEBUG", notice, bytes_in_flight_);
+  } else {
+    MessageWriter(BackendMessage::kParameterStatus, bytes_in_flight_).AddString("integer_datetimes").AddString("on");
+  }
   return SendBytesInFlight();
 }
 

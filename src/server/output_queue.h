@@ -75,8 +75,8 @@ class OutputQueue
   void MarkUrgent();
 
   // Unless sealed output is pending, sends a message that means nothing to the client. A closed socket answers it with
-  // a reset.
-  void RequestProbe();
+  // a reset. During COPY FROM it is a notice, because Go's lib/pq accepts no other message then.
+  void RequestProbe(bool is_copying);
 
   // Suspends until at most `max_bytes` are unsent, or the queue is closed. Everything must be sealed.
   void WaitForSpace(size_t max_bytes);
@@ -129,6 +129,7 @@ class OutputQueue
   TimePoint last_release_time_;
   bool is_pause_requested_ = false;
   bool is_probe_requested_ = false;
+  bool is_probe_notice_ = false;
   bool is_closed_ = false;
   std::optional<engine::Error> fatal_error_;
 

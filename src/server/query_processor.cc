@@ -318,7 +318,14 @@ void QueryProcessor::HandleExecute(FieldReader& fields) {
   }
   FinishDeferredStatements();
   channel_.SetRowLayout(*bound.statement, bound.result_formats);
-  channel_.AppendCommandComplete(*bound.statement, session_.Execute(*bound.portal, std::max(row_limit, 0)));
+  try {
+    channel_.AppendCommandComplete(*bound.statement, session_.Execute(*bound.portal, std::max(row_limit, 0)));
+  } catch (const engine::Error& error) {
+    // Only an outdated result type has a routine name. PostgreSQL reports it at Bind, and postgres.js prepares a
+    // statement again only if it was not bound.
+    if (checkpoint && name.empty() && !error.routine_name.empty()) channel_.DiscardOutputSince(*checkpoint);
+    throw;
+  }
 }
 
 void QueryProcessor::HandleSync(FieldReader& fields) {

@@ -3,7 +3,6 @@
 
 The control's COPY does not wait.
 """
-# xfail: known issue
 import threading
 
 from cases.sql import harness
@@ -22,7 +21,8 @@ def check_case(cluster, is_control):
                          harness.encode_message(b"c"))
     while not kinds.endswith(b"Z"):
         kinds += loader.read_message()[0]
-    if kinds != b"GCZ":
+    # lib/pq ignores a NoticeResponse.
+    if kinds.replace(b"N", b"") != b"GCZ":
         raise harness.Fault("the message types b'GCZ'", kinds)
 
 

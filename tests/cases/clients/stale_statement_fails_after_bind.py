@@ -3,7 +3,6 @@
 
 Drivers repeat a statement only if it was not bound. The control sends Flush between Bind and Execute.
 """
-# xfail: known issue
 from cases.sql import harness
 
 
