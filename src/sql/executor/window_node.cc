@@ -6,7 +6,9 @@
 #include "sql/executor/aggregator.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/nodes.h"
+#include "sql/expression/coercion.h"
 #include "sql/row_codec.h"
+#include "sql/types/array.h"
 #include "sql/types/float.h"
 
 namespace hexad::sql {
@@ -36,6 +38,17 @@ WindowFunction IdentifyFunction(const WindowCall& call) {
 bool LooksBeyondPeers(const WindowCall& call) {
   if (const WindowFunction function = IdentifyFunction(call); function != kAggregate) return function > kDenseRank;
   return call.start.kind != FrameBound::Kind::kUnbounded || call.end.kind != FrameBound::Kind::kCurrentRow;
+}
+
+// Whether the frame's start moves, and the results for two parts of a frame can be merged. The sum of floats depends on
+// their order, and an extreme of strings or arrays could be stored once for each row.
+bool CanSplitFrame(const WindowCall& call) {
+  const Aggregate& aggregate = call.function;
+  const TypeId type = aggregate.call.type.id;
+  return call.start.kind != FrameBound::Kind::kUnbounded &&
+         !GetFunction(aggregate.call.detail).aggregate->is_order_sensitive && !IsFloat(type) && !IsArray(type) &&
+         GetCategory(type) != TypeCategory::kString && !HasSideEffects(aggregate.call) &&
+         !(aggregate.filter && HasSideEffects(*aggregate.filter));
 }
 
 SlotSet ListResultSlots(std::span<const WindowCall> calls) {
@@ -75,7 +88,11 @@ class WindowOperator final : public UnaryOperator {
         peer_ends_(&execution.memory) {
     for (const WindowCall& call : node.calls) {
       CallState& state = states_.emplace_back(call);
-      if (state.function == kAggregate) state.aggregator.emplace(call.function, execution.context, execution.memory);
+      if (state.function != kAggregate) continue;
+      state.aggregator.emplace(call.function, execution.context, execution.memory);
+      if (!CanSplitFrame(call)) continue;
+      state.suffixes.emplace(call.function, execution.context, execution.memory);
+      state.merged_parts.emplace(call.function, execution.context, execution.memory);
     }
     execution.buffer_gauges.emplace_back([this] {
       return next_row_.capacity() + partition_key_.GetUnchargedBytes() + peer_key_.GetUnchargedBytes() +
@@ -121,6 +138,9 @@ class WindowOperator final : public UnaryOperator {
     std::optional<Aggregator> aggregator;
     std::optional<int64_t> aggregated_start;
     int64_t aggregated_end = 0;
+    // Set if CanSplitFrame. Group n of `suffixes` has the n + 1 rows before `aggregated_start`.
+    std::optional<Aggregator> suffixes;
+    std::optional<Aggregator> merged_parts;
     // For ntile: the first argument of the partition that is not NULL, or else 0, and the row that had it.
     int64_t tile_count = 0;
     int64_t first_tiled_position = 0;
@@ -195,20 +215,38 @@ class WindowOperator final : public UnaryOperator {
     return {start, std::clamp(end, start, GetSegmentEnd())};
   }
 
-  // Aggregates have no inverse, so a frame whose start has moved is computed again.
+  void AddRow(Aggregator& aggregator, int64_t position, uint32_t group) {
+    GetExecution().context.transaction.CheckForInterrupt();
+    LoadRow(position);
+    aggregator.AddRow(GetExecution().slots, group);
+  }
+
+  void ComputeSuffixes(Aggregator& suffixes, int64_t start, int64_t end) {
+    suffixes.Reset();
+    for (uint32_t group = 0; group < end - start; ++group) {
+      suffixes.AddGroup();
+      AddRow(suffixes, end - 1 - group, group);
+      if (group > 0) suffixes.MergeGroup(suffixes, group - 1, group);
+    }
+  }
+
+  // Aggregates have no inverse. So once the frame's start passes `aggregated_start`, the frame is computed again, if
+  // possible with all its suffixes. Each row is then read at most twice.
   Value ComputeAggregate(CallState& state) {
     const auto [start, end] = FindFrame(state);
-    if (std::exchange(state.aggregated_start, start) != start) {
+    if (!state.aggregated_start || start > *state.aggregated_start) {
+      if (state.suffixes) ComputeSuffixes(*state.suffixes, start, end);
       state.aggregator->Reset();
       state.aggregator->AddGroup();
-      state.aggregated_end = start;
+      state.aggregated_start = state.aggregated_end = state.suffixes ? end : start;
     }
-    for (; state.aggregated_end < end; ++state.aggregated_end) {
-      GetExecution().context.transaction.CheckForInterrupt();
-      LoadRow(state.aggregated_end);
-      state.aggregator->AddRow(GetExecution().slots, 0);
-    }
-    return state.aggregator->GetResult(0);
+    for (; state.aggregated_end < end; ++state.aggregated_end) AddRow(*state.aggregator, state.aggregated_end, 0);
+    if (start == *state.aggregated_start) return state.aggregator->GetResult(0);
+    state.merged_parts->Reset();
+    state.merged_parts->AddGroup();
+    state.merged_parts->MergeGroup(*state.suffixes, *state.aggregated_start - 1 - start, 0);
+    state.merged_parts->MergeGroup(*state.aggregator, 0, 0);
+    return state.merged_parts->GetResult(0);
   }
 
   Value ComputeTile(CallState& state) {

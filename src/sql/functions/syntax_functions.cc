@@ -3,6 +3,7 @@
 
 #include "sql/functions/registry.h"
 #include "sql/limits.h"
+#include "sql/row_codec.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
 
@@ -61,9 +62,14 @@ int64_t ConvertSubscript(const Arguments& arguments, size_t index) {
 }
 
 Value GetElement(const Arguments& arguments) {
-  std::vector<Value> elements = DecodeArray(arguments.GetType(0), arguments[0]);
-  const int64_t index = ConvertSubscript(arguments, 1);
-  return index >= 0 && index < std::ssize(elements) ? std::move(elements[index]) : Value();
+  const TypeId element_type = GetElementType(arguments.GetType(0));
+  std::string_view rest = std::get<std::string>(arguments[0]);
+  Value element;
+  for (int64_t index = ConvertSubscript(arguments, 1); index >= 0; --index) {
+    if (rest.empty()) return {};
+    ReadRowColumn(element_type, rest, element);
+  }
+  return element;
 }
 
 // A name is an array of 64 bytes from subscript 0, padded with zeros.

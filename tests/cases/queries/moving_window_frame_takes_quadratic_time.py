@@ -3,7 +3,6 @@
 
 Usage: moving_window_frame_takes_quadratic_time.py BINARY [control]. The control's frame has a fixed start.
 """
-# xfail: known issue
 from query_cases import Case, check_cases
 
 STATEMENT = "SELECT max(remainder) FROM (SELECT sum(amount) OVER (ORDER BY {}) AS remainder FROM entries) x"
