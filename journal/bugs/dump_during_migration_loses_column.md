@@ -12,8 +12,8 @@ snapshot.
 the catalog or imported a snapshot, such a name gives 40001. Added columns, indexes and labels, and changes of other objects, cause no
 error.
 
-Rejected: 40001 after any schema change, which fails beside every `TRUNCATE`; and merging a transaction's own changes into its
-snapshot's listing, which can refer to objects that the snapshot lacks. Such a transaction lists the latest schema, as before.
+Rejected: 40001 after any schema change, which fails beside every `TRUNCATE`. A transaction's own changes are
+[merged into the listing](own_schema_change_hides_snapshot_listing.md).
 
 **Test.** `tests/cases/clients/dump_during_migration_loses_column.py`, and the schedules of `tests/unit/sql/catalog_snapshot_test.cc`.
 

@@ -11,9 +11,10 @@ copies. An ordering comparison of rows refuses a correlated one with 0A000, as i
 the CTEs and hash tables that depend on its operands.
 
 Making it fully volatile was rejected: PostgreSQL uses such a subquery as an index or join key, which `WHERE id = (SELECT ... FOR UPDATE
-SKIP LOCKED LIMIT 1)` relies on. One difference remains: written both in the select list and in `ORDER BY`, it runs twice here and once in
-PostgreSQL.
+SKIP LOCKED LIMIT 1)` relies on. Written both in the select list and in `ORDER BY`, `GROUP BY` or `DISTINCT ON`, it still ran twice, so such a key is
+now matched with the outputs by its syntax. `HAVING` now also evaluates the conditions that cannot fail first, as `WHERE` does: a volatile
+call ran for groups that PostgreSQL had already removed.
 
-**Test.** `tests/cases/queries/volatile_subquery_is_treated_as_stable.py`, and `evaluation_order_cases.sql`.
+**Test.** `tests/cases/queries/volatile_subquery_is_treated_as_stable.py`, `evaluation_order_cases.sql` and `test_sql_side_effects.py`.
 
 **Cost.** None expected; not timed.

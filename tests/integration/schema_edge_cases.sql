@@ -318,3 +318,16 @@ INSERT INTO padded VALUES ('{a,"b c",NULL}'), (ARRAY['a '::char(2)] || 'b'::char
 SELECT codes FROM padded WHERE codes = '{"a ","b"}'::bpchar[] OR 'b c' = ANY (codes) ORDER BY 1
 SELECT count(DISTINCT x) FROM (VALUES ('{a}'::char(2)[]), ('{a}'::char(3)[])) v (x)
 DROP TABLE padded
+CREATE TABLE orders (id int)
+CREATE TABLE audit (id int, source text DEFAULT 'orders'::regclass::text CHECK (source <> 'orders'::regclass::text || 'x'))
+DROP TABLE orders CASCADE
+INSERT INTO audit VALUES (1), (2) RETURNING *
+SELECT count(*) FROM pg_constraint WHERE conrelid = 'audit'::regclass
+ALTER TABLE audit ADD origin regclass DEFAULT '2000000000'::regclass
+CREATE INDEX ON audit (source)
+ALTER TABLE audit ADD details jsonb DEFAULT '{"a": {"b": 1}}' CHECK (jsonb_build_array(NULL::unknown) <> details)
+CREATE INDEX ON audit (jsonb_extract_path_text(details, VARIADIC ARRAY['a'::text, 'b'::text]))
+CREATE VIEW audit_paths AS SELECT jsonb_extract_path(details, VARIADIC ARRAY['a', source]), concat_ws(',', VARIADIC ARRAY[id, 2.5, NULL]), concat(id, NULL::unknown), num_nulls(NULL::unknown, id), NULL::unknown FROM audit
+SELECT * FROM audit_paths ORDER BY 2
+SELECT id FROM audit WHERE jsonb_extract_path_text(details, 'a', 'b') = '1' ORDER BY 1
+DROP TABLE audit CASCADE

@@ -111,6 +111,27 @@ def test_no_statement_is_permitted_that_postgres_refuses(cluster, reference_dsn)
         assert min(outcomes.count((None, None)), outcomes.count(("42501", "42501"))) > len(outcomes) / 10
 
 
+def test_owner_of_schema_can_drop_but_not_change_its_objects(cluster, reference_dsn):
+    objects = ["TABLE owned.entries", "VIEW owned.totals", "INDEX owned.by_id", "SEQUENCE owned.tickets",
+               "TYPE owned.state"]
+    probes = [*(f"DROP {name} CASCADE" for name in [*objects, "SCHEMA owned"]),
+              *(f"ALTER {name} RENAME TO renamed" for name in objects), "TRUNCATE owned.entries"]
+    for dsn in (reference_dsn, cluster.dsn):
+        with SqlClient(dsn) as client:
+            client.execute_checked("""BEGIN; CREATE ROLE keeper; CREATE ROLE visitor_of_owned;
+                CREATE SCHEMA owned AUTHORIZATION keeper; GRANT ALL ON SCHEMA owned TO visitor_of_owned;
+                CREATE TYPE owned.state AS ENUM ('open'); CREATE SEQUENCE owned.tickets;
+                CREATE TABLE owned.entries (id serial, state owned.state, ticket int DEFAULT nextval('owned.tickets'));
+                CREATE INDEX by_id ON owned.entries (id); CREATE VIEW owned.totals AS SELECT sum(id) FROM owned.entries;
+                SAVEPOINT s""")
+            for role in ("keeper", "visitor_of_owned"):
+                for probe in probes:
+                    expected = None if role == "keeper" and probe.startswith("DROP") else "42501"
+                    assert client.execute_query(f"SET ROLE {role}; {probe}").sql_state == expected, (role, probe)
+                    client.execute_checked("ROLLBACK TO s")
+            client.execute_checked("ROLLBACK")
+
+
 def create_user(cluster, name, *flags):
     password = cluster.run_command("user", "create", name, *flags).stdout.strip()
     return SqlClient(psycopg.conninfo.make_conninfo(cluster.dsn, user=name, password=password))

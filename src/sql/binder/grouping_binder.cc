@@ -73,6 +73,8 @@ void QueryBinder::BindGroupKeys(ast::List keys, Query& query) {
     if (output) ResolveOutput(query, *output);
     Expression key =
         output ? binder_.CopyExpression(query.outputs[*output]) : binder_.ResolveUnknown(binder_.BindExpression(*node));
+    if (const size_t index = HasSideEffects(key) ? FindSameOutput(key, query) : SIZE_MAX; index < query.outputs.size())
+      key = binder_.CopyExpression(query.outputs[index]);
     CheckComparable(key.type);
     if (ContainsKind(key, kAggregate)) {
       throw Error(sql_state::kGroupingError, "aggregate functions are not allowed in GROUP BY");

@@ -177,6 +177,8 @@ struct Subquery {
   std::optional<Expression> test;
   // `test` is that each value of the left side equals its result column, which has the same type.
   bool is_membership_test = false;
+  // Valid only while the statement is bound.
+  const PgQuery__SubLink* syntax = nullptr;
 };
 
 struct Cte {

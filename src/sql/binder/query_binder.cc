@@ -137,7 +137,7 @@ std::optional<size_t> QueryBinder::FindNamedOutput(const ast::Node& node, Query&
   std::optional<size_t> match;
   for (size_t index = 0; index < query.columns.size(); ++index) {
     if (query.columns[index].name != name) continue;
-    if (match && !AreExpressionsEqual(query.outputs[*match], query.outputs[index])) {
+    if (match && !IsSameKey(query.outputs[*match], query.outputs[index])) {
       throw Error(sql_state::kAmbiguousColumn, R"({} "{}" is ambiguous)", clause, name);
     }
     if (!match) match = index;
@@ -145,13 +145,17 @@ std::optional<size_t> QueryBinder::FindNamedOutput(const ast::Node& node, Query&
   return match;
 }
 
+size_t QueryBinder::FindSameOutput(const Expression& key, const Query& query) {
+  const auto is_same = [&](const Expression& output) { return IsSameKey(key, output); };
+  return std::ranges::find_if(query.outputs, is_same) - query.outputs.begin();
+}
+
 // Adds an output unless an equal one exists.
 size_t QueryBinder::BindOutputReference(const ast::Node& node, Query& query, std::string_view clause) {
   std::optional<size_t> index = FindNamedOutput(node, query, clause);
   if (!index) {
     Expression expression = binder_.ResolveUnknown(binder_.BindExpression(node));
-    const auto is_equal = [&](const Expression& output) { return AreExpressionsEqual(expression, output); };
-    index = std::ranges::find_if(query.outputs, is_equal) - query.outputs.begin();
+    index = FindSameOutput(expression, query);
     if (*index == query.outputs.size()) query.outputs.push_back(std::move(expression));
   }
   ResolveOutput(query, *index);

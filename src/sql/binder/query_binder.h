@@ -88,6 +88,10 @@ class QueryBinder {
   void BindDistinct(const ast::Select& select, Query& query);
   void BindLimits(const ast::Select& select, Query& query);
   std::optional<size_t> FindNamedOutput(const ast::Node& node, Query& query, std::string_view clause);
+  // Unlike AreExpressionsEqual, it also matches two subqueries with side effects that are written alike.
+  bool IsSameKey(const Expression& key, const Expression& output);
+  // The index of the first such output, or else the number of outputs.
+  size_t FindSameOutput(const Expression& key, const Query& query);
   size_t BindOutputReference(const ast::Node& node, Query& query, std::string_view clause);
   void ResolveOutput(Query& query, size_t index);
 

@@ -42,7 +42,8 @@ Expression QueryBinder::BindSubquery(const PgQuery__SubLink& link) {
   Captures captures;
   const size_t side_effect_count = side_effect_count_;
   ++subquery_depth_;
-  Subquery subquery{.query = BindSelect(*link.subselect->select_stmt, &captures, /*converts_outputs=*/false)};
+  Subquery subquery{.query = BindSelect(*link.subselect->select_stmt, &captures, /*converts_outputs=*/false),
+                    .syntax = &link};
   --subquery_depth_;
   Query& query = *subquery.query;
   Expression expression = MakeExpression(kSubquery, {TypeId::kBoolean});
@@ -85,6 +86,19 @@ Expression QueryBinder::ShareEqualSubquery(const PgQuery__SubLink& link, Express
   }
   shared_subqueries_.push_back({GetScope().query, &link, binder_.CopyExpression(expression)});
   return expression;
+}
+
+bool QueryBinder::IsSameKey(const Expression& key, const Expression& output) {
+  if (key.kind != output.kind || key.type != output.type) return false;
+  if (key.kind == kConstant) return AreExpressionsEqual(key, output);
+  if (key.detail != output.detail) {
+    if (key.kind != kSubquery || !key.has_side_effects) return false;
+    binder_.GetContext().transaction.CheckForInterrupt();
+    return AreMessagesEqual(binder_.GetStatement(), statement_.subqueries[key.detail].syntax->base,
+                            statement_.subqueries[output.detail].syntax->base);
+  }
+  return std::ranges::equal(key.operands, output.operands,
+                            [this](const Expression& left, const Expression& right) { return IsSameKey(left, right); });
 }
 
 // Converts both sides to the operator's types, and makes the left side the operands of `expression`.

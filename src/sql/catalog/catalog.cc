@@ -244,6 +244,7 @@ void SessionCatalog::DiscardParts() {
   parts_.clear();
   object_parts_.clear();
   own_whole_.reset();
+  own_listing_.reset();
   has_evicted_parts_ = false;
 }
 

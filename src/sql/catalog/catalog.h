@@ -115,7 +115,8 @@ class SessionCatalog {
 
   // The methods below are in catalog_snapshot.cc.
 
-  // What pg_catalog shows: the transaction's snapshot, if it has one and has not changed the schema, and else GetWhole.
+  // What pg_catalog shows: the transaction's snapshot with its own changes, or GetWhole if it has no snapshot. Throws
+  // 40001 if an own change and a change after the snapshot are of the same object, or one refers to the other's.
   std::shared_ptr<const Catalog> GetWholeForListing();
   // The client may have learned the snapshot's names. Until the transaction ends, looking one up throws 40001 if it has
   // since got another meaning.
@@ -202,6 +203,7 @@ class SessionCatalog {
   // These are in catalog_snapshot.cc. The transaction has a snapshot, or takes one for the statement.
   bool IsSnapshotOlder();
   const std::shared_ptr<const Catalog>& GetSnapshotWhole();
+  std::shared_ptr<const Catalog> ApplyOwnChangesToSnapshot();
   // The definition at the snapshot of the table with the OID of `table`, or null. Lasts until the next call.
   const Table* FindSnapshotTable(const Table& table);
   void CheckNamesMatchSnapshot(const Catalog& part);
@@ -234,6 +236,8 @@ class SessionCatalog {
   Lsn observed_change_lsn_;
   // With the transaction's own changes. No other whole catalog is kept between transactions.
   std::shared_ptr<const Catalog> own_whole_;
+  // The result of ApplyOwnChangesToSnapshot.
+  std::shared_ptr<const Catalog> own_listing_;
   // What the transaction has used of its snapshot's catalog.
   std::shared_ptr<const Catalog> snapshot_whole_;
   CatalogMap snapshot_parts_;

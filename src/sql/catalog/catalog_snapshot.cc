@@ -1,6 +1,8 @@
 // The part of SessionCatalog that reconciles the current definitions with a snapshot. On the writer a statement is
 // planned with the latest catalog, while a REPEATABLE READ transaction reads older rows.
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "runtime/probe.h"
 #include "sql/catalog/catalog.h"
@@ -43,6 +45,57 @@ bool HaveSameMeaning(const EnumType& type, const EnumType& old_type) {
                              [&type](const EnumLabel& label) { return type.GetLabel(label.sort_key) == label.name; });
 }
 
+// By key. An empty entry stands for an absent one.
+using EntryMap = std::map<std::string, std::string, std::less<>>;
+
+EntryMap ReadEntries(engine::Cursor& cursor) {
+  EntryMap entries;
+  for (std::string_view key, entry; cursor.ReadNext(key, entry);) entries.emplace_hint(entries.end(), key, entry);
+  return entries;
+}
+
+class EntryMapCursor final : public engine::Cursor {
+ public:
+  explicit EntryMapCursor(const EntryMap& entries) : next_(entries.begin()), end_(entries.end()) {}
+
+  bool ReadNext(std::string_view& key, std::string_view& value) override {
+    while (next_ != end_ && next_->second.empty()) ++next_;
+    if (next_ == end_) return false;
+    key = next_->first;
+    value = (next_++)->second;
+    return true;
+  }
+
+ private:
+  EntryMap::const_iterator next_;
+  const EntryMap::const_iterator end_;
+};
+
+// The objects that some catalog changes affect, before and after them.
+class ChangeSet {
+ public:
+  void AddIfChanged(std::string_view key, std::string_view old_entry, std::string_view new_entry) {
+    if (old_entry == new_entry) return;
+    changed_terms_.insert(MakeNameTerm(key));
+    used_terms_.insert(MakeNameTerm(key));
+    for (const std::string_view entry : {old_entry, new_entry}) {
+      for (const auto& [term, oid] : entry.empty() ? TermSet() : ListTerms(key, entry)) {
+        changed_terms_.insert(oid);
+        used_terms_.insert(term);
+      }
+    }
+  }
+
+  [[nodiscard]] bool DependsOn(const ChangeSet& other) const {
+    return std::ranges::any_of(other.changed_terms_, [this](ReferenceTerm term) { return used_terms_.contains(term); });
+  }
+
+ private:
+  std::set<ReferenceTerm> changed_terms_;
+  // Those, and what the changed objects refer to.
+  std::set<ReferenceTerm> used_terms_;
+};
+
 }  // namespace
 
 bool SessionCatalog::IsSnapshotOlder() { return transaction_.FindSnapshotCatalogVersion() != version_; }
@@ -55,11 +108,49 @@ const std::shared_ptr<const Catalog>& SessionCatalog::GetSnapshotWhole() {
   return snapshot_whole_;
 }
 
+std::shared_ptr<const Catalog> SessionCatalog::ApplyOwnChangesToSnapshot() {
+  uint64_t snapshot_version = 0;
+  EntryMap entries = ReadEntries(*transaction_.ScanCommittedCatalog(engine::CatalogView::kSnapshot, snapshot_version));
+  Lsn change_lsn;
+  EntryMap current_entries = ReadEntries(*transaction_.ScanCatalog(change_lsn));
+  for (const auto& [key, entry] : current_entries) entries.try_emplace(key);
+  ChangeSet own_changes;
+  ChangeSet concurrent_changes;
+  for (auto& [key, entry] : entries) {
+    transaction_.CheckForInterrupt();
+    const std::string& current_entry = current_entries[key];
+    std::string committed_entry;
+    if (uint64_t version = 0; !pending_references_.HasChange(key)) {
+      committed_entry = current_entry;
+    } else if (!transaction_.GetCommittedCatalogEntry(engine::CatalogView::kLatest, key, committed_entry, version)) {
+      committed_entry.clear();
+    }
+    concurrent_changes.AddIfChanged(key, entry, committed_entry);
+    own_changes.AddIfChanged(key, committed_entry, current_entry);
+    if (current_entry != committed_entry) entry = current_entry;
+  }
+  // The result could have an object twice, or a reference to one that it lacks.
+  if (own_changes.DependsOn(concurrent_changes) || concurrent_changes.DependsOn(own_changes)) {
+    throw Error(sql_state::kSerializationFailure,
+                "could not serialize access: the transaction's schema changes involve an object that has changed since "
+                "its snapshot");
+  }
+  EntryMapCursor cursor(entries);
+  return cache_.DecodeWhole(cursor, std::max(change_lsn, Lsn::FromValue(snapshot_version)));
+}
+
 std::shared_ptr<const Catalog> SessionCatalog::GetWholeForListing() {
   UpdateVersion();
-  // An own change may refer to objects that the snapshot lacks.
-  if (has_own_changes_ || !transaction_.FindSnapshotCatalogVersion()) return GetWhole();
-  return ObserveUse(GetSnapshotWhole());
+  if (!transaction_.FindSnapshotCatalogVersion()) return GetWhole();
+  if (!has_own_changes_) return ObserveUse(GetSnapshotWhole());
+  if (!IsSnapshotOlder()) {
+    // The scan may read a later version.
+    std::shared_ptr<const Catalog> whole = GetWhole();
+    UpdateVersion();
+    if (!IsSnapshotOlder()) return whole;
+  }
+  if (own_listing_ == nullptr) own_listing_ = ApplyOwnChangesToSnapshot();
+  return ObserveUse(own_listing_);
 }
 
 void SessionCatalog::RequireSnapshotNames() {
@@ -70,13 +161,13 @@ void SessionCatalog::RequireSnapshotNames() {
 }
 
 std::shared_ptr<const Catalog> SessionCatalog::FindOlderListing() {
-  if (!requires_snapshot_names_ || has_own_changes_) return nullptr;
+  if (!requires_snapshot_names_) return nullptr;
   UpdateVersion();
   return IsSnapshotOlder() ? GetWholeForListing() : nullptr;
 }
 
 void SessionCatalog::CheckNamesMatchSnapshot(const Catalog& part) {
-  if (has_own_changes_ || part.stored_entry.empty() || !IsSnapshotOlder()) return;
+  if (pending_references_.HasChange(part.key) || part.stored_entry.empty() || !IsSnapshotOlder()) return;
   const std::shared_ptr<const Catalog> old_part =
       GetCommittedPart(engine::CatalogView::kSnapshot, part.key, snapshot_parts_);
   if (part.IsEquivalentTo(*old_part)) return;
@@ -150,6 +241,7 @@ void SessionCatalog::AdvanceSnapshot(Lsn lsn) {
 
 void SessionCatalog::DiscardSnapshotParts() {
   snapshot_whole_.reset();
+  own_listing_.reset();
   snapshot_parts_.clear();
 }
 

@@ -74,6 +74,8 @@ class PendingReferences {
   ~PendingReferences() { EndTransaction(Lsn()); }
 
   [[nodiscard]] bool IsEmpty() const { return changes_.empty(); }
+  // Also true if a rollback to a savepoint has undone the change.
+  [[nodiscard]] bool HasChange(const std::string& key) const { return changes_.contains(key); }
   // An empty `entry` stands for an erasure.
   void AddChange(std::string_view key, std::string_view entry);
   void OnSavepointRollback() { ++rollback_count_; }

@@ -4,6 +4,7 @@
 
 #include "sql/ddl/schema_change.h"
 #include "sql/ddl/views.h"
+#include "sql/functions/registry.h"
 #include "sql/types/array.h"
 
 namespace hexad::sql {
@@ -66,6 +67,21 @@ std::set<Oid> ListReferencedObjects(const Table& table) {
   for (const Check& check : table.checks) CollectObjects(check.condition, oids);
   for (const Index& index : table.indexes) CollectObjects(index, oids);
   return oids;
+}
+
+bool CanOutliveObject(const Table& table, Oid oid) {
+  if (table.IsView()) return false;
+  bool is_required =
+      std::ranges::any_of(table.columns, [oid](const Column& column) { return RefersTo(column.type.id, oid); });
+  Table(table).VisitExpressions([&](const Expression& expression) {
+    VisitNodes(expression, [&](const Expression& node) {
+      const bool is_sequence_call = node.kind == ExpressionKind::kFunction && !node.operands.empty() &&
+                                    node.operands[0].type.id == TypeId::kRegclass &&
+                                    GetFunction(node.detail).volatility == Volatility::kVolatile;
+      is_required |= RefersTo(node.type.id, oid) || (is_sequence_call && RefersTo(node.operands[0], oid));
+    });
+  });
+  return !is_required;
 }
 
 void DropDependents(ExecutionContext& context, Oid oid, std::string_view description, bool is_cascade) {

@@ -1,6 +1,7 @@
 // DROP and TRUNCATE.
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/catalog/type_names.h"
 #include "sql/ddl/dependencies.h"
@@ -31,6 +32,7 @@ class ObjectDropper {
     for (const Table& table : dropped_tables_) {
       DropReferences(context_, table, std::nullopt, is_cascade_);
       DropViewsOfRelation(context_, table, is_cascade_);
+      if (is_cascade_) DropDependents(context_, table.oid, table.name, /*is_cascade=*/true);
     }
     for (const Table& table : std::exchange(dropped_tables_, {})) {
       for (const Column& column : table.columns) {
@@ -139,6 +141,8 @@ void ExecuteDrop(Binder& binder, const ast::Drop& statement) {
   ExecutionContext& context = binder.GetContext();
   const DroppedKind kind = GetDroppedKind(statement.remove_type);
   ObjectDropper dropper(context, statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+  context.authorizer.SetIsDropping(true);
+  const absl::Cleanup end_dropping = [&context] { context.authorizer.SetIsDropping(false); };
   // One object can be named with and without its schema.
   std::string_view last_dropped_name;
   for (const QualifiedName name : GetDroppedNames(statement)) {

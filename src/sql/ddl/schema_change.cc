@@ -141,8 +141,8 @@ void StoreTable(ExecutionContext& context, const Table& table) {
       return context.catalog.FindEnumType(oid) != nullptr || context.catalog.FindSequence(oid) != nullptr;
     };
     context.catalog.LockObject(oid, TreeLockMode::kRead);
-    // A regclass constant may also name a table or an index.
-    if (!exists() && oid != table.oid && !HasRelationWithOid(context.catalog, oid)) {
+    // A regclass constant may also name a table or an index, even one that has been dropped.
+    if (!exists() && oid != table.oid && !HasRelationWithOid(context.catalog, oid) && !CanOutliveObject(table, oid)) {
       throw Error(sql_state::kUndefinedObject, R"(table "{}" refers to the object with OID {}, which does not exist)",
                   table.name, oid);
     }

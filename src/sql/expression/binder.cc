@@ -363,6 +363,11 @@ Expression Binder::BindParameter(int number) {
 }
 
 Expression Binder::BindCast(const ast::Node& operand, const ast::TypeName& name) {
+  // PostgreSQL prints an untyped NULL as NULL::unknown.
+  if (operand.node_case == HEXAD_AST_KIND(A_CONST) && operand.a_const->isnull != 0 && name.n_names == 1 &&
+      name.n_array_bounds + name.n_typmods == 0 && GetNames(HEXAD_AST_LIST(name, names))[0] == "unknown") {
+    return BindExpression(operand);
+  }
   const Type type = BindType(name);
   if (operand.node_case != HEXAD_AST_KIND(A_ARRAY_EXPR) || !IsArray(type.id)) {
     return CastExplicitly(BindExpression(operand), type);

@@ -20,12 +20,26 @@ bool IsAggregateName(std::string_view name) {
 
 std::string_view GetFunctionName(const ast::FunctionCall& call) {
   RejectFeatureIf(call.agg_within_group != 0, "WITHIN GROUP");
-  RejectFeatureIf(call.func_variadic != 0, "VARIADIC");
   const ast::List names = HEXAD_AST_LIST(call, funcname);
   // The functions of this schema are those whose names start with an underscore.
   const bool is_internal =
       names.size() == 2 && GetNames(names)[0] == "information_schema" && GetNames(names)[1].starts_with('_');
-  return GetBuiltinName(is_internal ? names.last(1) : names);
+  const std::string_view name = GetBuiltinName(is_internal ? names.last(1) : names);
+  const auto accepts_array = [&call](int32_t index) {
+    return GetFunction(index).is_variadic && GetFunction(index).argument_types.size() == call.n_args;
+  };
+  RejectFeatureIf(call.func_variadic != 0 && std::ranges::none_of(ListOverloads(name), accepts_array),
+                  "VARIADIC in this position");
+  return name;
+}
+
+// PostgreSQL prints the trailing arguments of some functions as VARIADIC ARRAY[...].
+void ExpandVariadicArray(std::vector<Expression>& arguments) {
+  Expression array = std::move(arguments.back());
+  RejectFeatureIf(array.kind != kFunction || GetFunction(array.detail).name != "ARRAY",
+                  "VARIADIC with anything but a non-empty ARRAY[...]");
+  arguments.pop_back();
+  std::ranges::move(array.operands, std::back_inserter(arguments));
 }
 
 bool IsVolatileAggregate(const Aggregate& aggregate) {
@@ -170,6 +184,7 @@ std::vector<Expression> Binder::BindArguments(std::string_view name, const ast::
     // count needs only the marker.
     arguments.push_back(!row ? BindExpression(*node) : std::move(name == "count" ? row->operands[0] : *row));
   }
+  if (call.func_variadic != 0) ExpandVariadicArray(arguments);
   return arguments;
 }
 

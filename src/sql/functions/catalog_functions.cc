@@ -197,7 +197,8 @@ Value ListDefaultPrivileges(const Arguments& arguments) {
   const auto* defaults = std::ranges::find(kDefaults, std::string_view(arguments.GetText(0)), &Defaults::kind);
   if (defaults == kDefaults.end()) return std::string();
   const std::array<const Value*, 1> owner_oid = {arguments.values[1]};
-  const std::string owner = std::get<std::string>(GetUserName({arguments.context, arguments.call, owner_oid}));
+  const std::string owner =
+      QuoteRole(std::get<std::string>(GetUserName({arguments.context, arguments.call, owner_oid})));
   std::vector<Value> items;
   if (!defaults->of_public.empty()) items.emplace_back(fmt::format("={}/{}", defaults->of_public, owner));
   items.emplace_back(fmt::format("{0}={1}/{0}", owner, defaults->of_owner));

@@ -277,6 +277,7 @@ NodePointer Optimizer::PlanGrouping(Query& query, JoinRequest request, bool is_i
     });
   });
   root = PlanAggregation(std::move(root), query, result, is_input_repeatable, std::move(plan_copy));
+  if (query.having) PrioritizeSimpleConditions(*query.having);
   return MakeFilter(std::move(root), std::move(query.having));
 }
 

@@ -28,14 +28,13 @@ constexpr auto kPrivilegeNames = std::to_array<PrivilegeName>({{"insert", 'a'},
                                                                {"usage", 'U'},
                                                                {"create", 'C'}});
 
-// Unlike an identifier, a role in an aclitem needs no quotes for upper case or for a keyword.
+}  // namespace
+
 std::string QuoteRole(std::string_view role) {
   if (std::ranges::all_of(role, [](char byte) { return absl::ascii_isalnum(byte) || byte == '_'; }))
     return std::string(role);
   return fmt::format(R"("{}")", absl::StrReplaceAll(std::string(role), {{R"(")", R"("")"}}));
 }
-
-}  // namespace
 
 Privileges FindPrivilege(std::string_view name) {
   const auto* const entry = std::ranges::find(kPrivilegeNames, name, &PrivilegeName::keyword);

@@ -39,6 +39,9 @@ inline constexpr std::string_view kPublicRole;
 // Returns 0 unless `name` is a privilege's keyword in lower case.
 Privileges FindPrivilege(std::string_view name);
 
+// For an aclitem, in which a role needs no quotes for upper case or for a keyword, unlike an identifier.
+std::string QuoteRole(std::string_view role);
+
 struct AccessList {
   struct Grant {
     // A principal.

@@ -138,7 +138,10 @@ bool Authorizer::MayShowValues(const Table& table) const {
 void Authorizer::CheckObject(std::string_view kind, const Protection& protection, Privileges privileges) {
   const bool has_privilege = HasAnyPrivilege(protection, privileges);
   CheckSchemaPrivilege(protection.schema, privilege::kUsage);
-  if (!has_privilege) Refuse(FormatRefusal(kind, protection.name, privileges));
+  if (!has_privilege &&
+      !(is_dropping_ && privileges == privilege::kOwnership && HasSchemaPrivilege(protection.schema, privileges))) {
+    Refuse(FormatRefusal(kind, protection.name, privileges));
+  }
 }
 
 void Authorizer::CheckPrivilege(const Table& table, Privileges privileges) {
@@ -157,16 +160,18 @@ void Authorizer::CheckOwnership(const EnumType& type) {
   CheckObject("type", protection, privilege::kOwnership);
 }
 
+bool Authorizer::HasSchemaPrivilege(const std::string& schema_name, Privileges privileges) {
+  UpdateRoles();
+  const std::shared_ptr<const Catalog> part = context_.catalog.GetPrivilegePart(MakeSchemaKey(schema_name));
+  const auto schema = part->schemas.find(schema_name);
+  return schema != part->schemas.end() &&
+         (GetPrivileges(inherited_roles_, schema->second.owner, schema->second.access) & privileges) != 0;
+}
+
 void Authorizer::CheckSchemaPrivilege(std::string_view schema_name, Privileges privileges) {
   if (!IsRestricted()) return;
   const std::string name(schema_name);
-  UpdateRoles();
-  const std::shared_ptr<const Catalog> part = context_.catalog.GetPrivilegePart(MakeSchemaKey(name));
-  const auto schema = part->schemas.find(name);
-  if (schema == part->schemas.end() ||
-      (GetPrivileges(inherited_roles_, schema->second.owner, schema->second.access) & privileges) == 0) {
-    Refuse(FormatRefusal("schema", name, privileges));
-  }
+  if (!HasSchemaPrivilege(name, privileges)) Refuse(FormatRefusal("schema", name, privileges));
 }
 
 void Authorizer::CheckNameLookup(const std::string& schema_name) {

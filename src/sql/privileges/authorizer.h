@@ -58,6 +58,8 @@ class Authorizer {
   void CheckNameLookup(const std::string& schema_name);
   // Returns the previous value.
   bool SetIsBindingView(bool is_binding_view) { return std::exchange(is_binding_view_, is_binding_view); }
+  // During DROP, the owner of a schema passes the checks for ownership of its objects.
+  void SetIsDropping(bool is_dropping) { is_dropping_ = is_dropping; }
   // The statement has locked its tables.
   void CheckRequirements(std::span<const PrivilegeRequirement> requirements);
   // For giving an object of `schema_name` to the principal `owner`.
@@ -89,6 +91,7 @@ class Authorizer {
   };
 
   bool IsUnrestrictedUser(const std::string& principal);
+  bool HasSchemaPrivilege(const std::string& schema_name, Privileges privileges);
   // What decides the privileges on an object. A copy, since a later lookup may free the original.
   struct Protection {
     std::string schema;
@@ -122,6 +125,7 @@ class Authorizer {
   uint64_t version_ = 0;
   const ActingOwner* acting_owner_ = nullptr;
   bool is_binding_view_ = false;
+  bool is_dropping_ = false;
 };
 
 }  // namespace hexad::sql

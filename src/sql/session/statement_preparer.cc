@@ -50,6 +50,15 @@ void ObserveEarlierHolders(const Table& table, bool locks_rows, ExecutionContext
              : context.transaction.ObserveHoldersExcludingReads(table.primary_key.tree);
 }
 
+// PostgreSQL plans a statement again, and so reads its literals again, only if this is false.
+bool AreTablesAndPathUnchanged(const SessionStatement& statement, SessionCatalog& catalog) {
+  const Plan& plan = *statement.plan;
+  const auto is_current = [&catalog](const Catalog& part) { return part.IsEquivalentTo(*catalog.GetPart(part.key)); };
+  return (plan.table == nullptr || is_current(*plan.catalog)) &&
+         std::ranges::all_of(plan.table_uses, [&](const TableUse& use) { return is_current(*use.catalog); }) &&
+         catalog.IsCurrent({.path_version = statement.catalog_stamp.path_version});
+}
+
 void AssignPlan(SessionStatement& statement, StatementPlanner::Result result) {
   statement.plan = std::move(result.plan);
   statement.group = std::move(result.group);
@@ -131,6 +140,8 @@ bool StatementPreparer::IsCatalogDurable() {
 }
 
 void StatementPreparer::PlanStatementAgain(SessionStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
+  if (statement.time_zone != context_.GetTimeZone() && AreTablesAndPathUnchanged(statement, context_.catalog))
+    return ReplacePlan(statement, planner_.RebuildOwnPlan(statement, catalog));
   ReplacePlan(statement, planner_.FindOrCreatePlan(statement.syntax, statement.parameter_types, catalog,
                                                    IsLikelyToRecur(statement)));
   statement.time_zone = context_.GetTimeZone();

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 """acldefault must quote an owner's name as the items of relacl do. The control uses a name that needs no quotes."""
-# xfail: known issue
 from cases.sql.harness import Fault, run_case
 
 

@@ -38,6 +38,59 @@ TEST(CatalogTest, OnlyAChangeOfItsOwnTableMakesAStatementReadItsLiteralsAgain) {
   });
 }
 
+TEST(CatalogTest, StatementThatNamesATypeKeepsItsLiteralsAfterAnUnrelatedChange) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    CreateNumberedTable(client, 1);
+    client.Query("CREATE TYPE mood AS ENUM ('sad')");
+    const std::array statements = {client.Prepare("SELECT '2024-01-01'::timestamptz, 'sad'::mood FROM t"),
+                                   client.Prepare("SELECT '2024-01-01'::timestamptz, 'sad'::mood FROM t, t u")};
+    client.Query("SET TimeZone = 'Asia/Tokyo'");
+    for (const auto& [change, expected] : {std::pair("CREATE TABLE a (id int)", "2024-01-01 09:00:00+09,sad"),
+                                           std::pair("CREATE TABLE b (id int)", "2024-01-01 09:00:00+09,sad"),
+                                           std::pair("CREATE INDEX ON t (padding)", "2024-01-01 00:00:00+09,sad")}) {
+      client.Query(change);
+      for (const auto& statement : statements) EXPECT_EQ(client.Execute(*client.Bind(statement)), expected) << change;
+    }
+  });
+}
+
+TEST(CatalogTest, RepeatableReadListsItsSnapshotWithItsOwnChanges) {
+  struct Schedule {
+    std::string_view concurrent_change;
+    std::string_view own_change;
+    std::string_view expected;
+  };
+  constexpr auto kSchedules = std::to_array<Schedule>({
+      {"CREATE TABLE c (id int); DROP TABLE b", "CREATE TABLE d (id int REFERENCES a, m mood)", "a;b;d"},
+      {"ALTER TABLE b RENAME TO c", "ALTER TABLE a RENAME TO d", "b;d"},
+      {"CREATE TABLE c (m mood)", "DROP TABLE a; CREATE TABLE d (m mood)", "b;d"},
+      {"ALTER TABLE a ADD note text; DROP TABLE b", "SAVEPOINT s; DROP TABLE a; ROLLBACK TO s", "a;b"},
+      {"CREATE TABLE c (id int PRIMARY KEY)", "CREATE TABLE d (id int REFERENCES c)", "40001"},
+      {"ALTER TABLE b RENAME TO c", "ALTER TABLE c ADD note text", "40001"},
+      {"DROP TABLE b", "DROP TYPE mood", "40001"},
+      {"DROP TABLE b", "CREATE TABLE b (id int)", "40001"},
+      {"CREATE SCHEMA other", "CREATE SEQUENCE other.numbers", "40001"},
+      {"ALTER TABLE b ADD note text", "CREATE VIEW v AS SELECT note FROM b", "40001"},
+  });
+  for (const Schedule& schedule : kSchedules) {
+    SCOPED_TRACE(fmt::format("{} / {}", schedule.concurrent_change, schedule.own_change));
+    RunWithServer([&](TestServer& server) {
+      TestClient migrator(server);
+      TestClient client(server);
+      migrator.Query("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (m mood)");
+      Sleep(100ms);
+      client.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      ASSERT_EQ(migrator.Query(fmt::format("{}; SELECT 1", schedule.concurrent_change)), "1");
+      Sleep(100ms);
+      ASSERT_EQ(client.Query(fmt::format("{}; SELECT 1", schedule.own_change)), "1") << client.last_error_message;
+      EXPECT_EQ(
+          client.Query("SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND oid >= 16384 ORDER BY 1"),
+          schedule.expected);
+    });
+  }
+}
+
 TEST(CatalogTest, GeneratedIndexNameNumbersARepeatedColumn) {
   RunWithServer([](TestServer& server) {
     TestClient client(server);
