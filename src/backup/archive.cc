@@ -115,7 +115,7 @@ absl::Status Archive::ReplaceCatalog(pb::Catalog catalog, uint64_t log_id) {
   contents.header.set_id(log_id);
   *contents.header.mutable_catalog() = catalog;
   const std::string name = FormatLogName(catalog.log_number());
-  if (const absl::Status status = store_.WriteObject(name, std::move(contents)); !status.ok()) {
+  if (absl::Status status = store_.WriteObject(name, std::move(contents)); !status.ok()) {
     if (!absl::IsAlreadyExists(status)) return status;
     HEXAD_ASSIGN_OR_RETURN(const SealedObject existing, store_.OpenObject(name));
     if (existing.GetHeader().id() != log_id) {
