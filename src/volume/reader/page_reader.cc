@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 100ms;
+// Copies differ in their pinned pages, so one that stalls or restarts may have a version that the others lack.
+constexpr Duration kMissingVersionTimeout = 3s;
 
 }  // namespace
 
@@ -28,6 +30,9 @@ struct PageReader::Round {
   // The copies on which the page is invalid, and the reply of one.
   MemberSet invalid = 0;
   absl::Status invalid_status;
+  // The copies that have only newer versions of the page, and the reply of one.
+  MemberSet too_new = 0;
+  absl::Status too_new_status;
   Event request_ended;
 };
 
@@ -38,6 +43,7 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
   request.set_page_index(page_id.index);
   request.mutable_version()->set_segment(page_id.segment);
   request.mutable_version()->set_snapshot_lsn(snapshot.GetValue());
+  TimePoint expiry_time = kNoDeadline;
   for (Duration retry_delay = kMinRetryDelay;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
     absl::Status status = absl::UnavailableError("its membership is not known yet");
     if (const RoutePointer route = state_.topology.FindRoute(page_id.segment)) {
@@ -45,7 +51,7 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
       const Lsn required_scl = state_.segment_positions.GetPosition(page_id.segment);
       if (tail != nullptr && tail->InitializesPageAfter(required_scl)) return tail->ApplyRecords(page = Page());
       request.mutable_version()->set_required_scl(required_scl.GetValue());
-      status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline);
+      status = RunRound(*route, request, get_members_at(*route, required_scl), page, deadline, expiry_time);
       if (status.ok() && tail != nullptr) return tail->ApplyRecords(page);
       if (status.ok() || absl::IsOutOfRange(status) || absl::IsDataLoss(status)) return status;
     }
@@ -62,9 +68,10 @@ absl::Status PageReader::ReadPage(PageId page_id, Lsn snapshot, Page& page, Time
 }
 
 absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest& request, MemberSet preferred,
-                                  Page& page, TimePoint deadline) {
+                                  Page& page, TimePoint deadline, TimePoint& expiry_time) {
   const auto round = std::make_shared<Round>();
-  MemberSet candidates = route.rule.GetVoters() & route.rule.GetFullCopies();
+  const MemberSet full_voters = route.rule.GetVoters() & route.rule.GetFullCopies();
+  MemberSet candidates = full_voters;
   TimePoint hedge_time = TimePoint::min();
   std::unique_lock lock = LockWithSpinning(mutex_);
   while (!round->has_page) {
@@ -86,7 +93,13 @@ absl::Status PageReader::RunRound(const Route& route, const pb::ReadPageRequest&
           (candidates == 0 && (round->outstanding == 0 || (has_refusal && now >= hedge_time + kMaxRetryDelay)))) {
         // One copy's fault can make a page invalid there, but not on a read quorum.
         if (route.rule.IsReadQuorum(round->invalid)) return round->invalid_status;
-        if (absl::IsDataLoss(round->failure)) return absl::UnavailableError(round->failure.message());
+        if (round->too_new != 0) {
+          expiry_time = std::min({expiry_time, now + kMissingVersionTimeout, deadline - 2 * kMaxRetryDelay});
+          const bool has_majority = 2 * std::popcount(round->too_new) >= std::popcount(full_voters);
+          if (round->too_new == full_voters || (has_majority && now >= expiry_time)) return round->too_new_status;
+        }
+        if (absl::IsDataLoss(round->failure) || absl::IsOutOfRange(round->failure))
+          return absl::UnavailableError(round->failure.message());
         return has_refusal ? round->failure : absl::DeadlineExceededError("no copy replied in time");
       }
       if (candidates != 0) {
@@ -137,8 +150,11 @@ void PageReader::StartRequest(const std::shared_ptr<Round>& round, const Route& 
             round->invalid |= GetMemberBit(member);
             round->invalid_status = status;
           }
-          // A collected version stays collected, so that outcome ends the read unless another copy still has it.
-          if (!absl::IsOutOfRange(round->failure)) round->failure = status;
+          if (absl::IsOutOfRange(status)) {
+            round->too_new |= GetMemberBit(member);
+            round->too_new_status = status;
+          }
+          round->failure = status;
         } else if (!round->has_page) {
           round->page_bytes.swap(*reply.mutable_page());
           round->has_page = true;

@@ -24,9 +24,11 @@ class PageReader {
  private:
   struct Round;
 
-  // Asks each full copy at most once.
+  // Asks each full copy at most once. Returns OutOfRange only if the version is gone. `expiry_time` belongs to all
+  // rounds of a read: once a copy has replied that it lacks the version, it is the end of the wait for the copies that
+  // are down or silent.
   absl::Status RunRound(const Route& route, const pb::ReadPageRequest& request, MemberSet preferred, Page& page,
-                        TimePoint deadline);
+                        TimePoint deadline, TimePoint& expiry_time);
   void StartRequest(const std::shared_ptr<Round>& round, const Route& route, size_t member, pb::ReadPageRequest request,
                     TimePoint deadline);
   void SendVolumeEpoch(const Node& node);
