@@ -28,4 +28,4 @@ The redo that a snapshot holds had to fit in memory, although it was in [delta f
 
 ## Limits
 
-Sixteen snapshots can be pinned, and share no images. Later ones hold redo as before. So does the snapshot of `hexad verify`, which continues at a newer one.
+Sixteen snapshots can be pinned. They [share their images](../bugs/pinned_snapshots_block_commits.md). Later ones hold redo as before. So does the snapshot of `hexad verify`, which continues at a newer one.

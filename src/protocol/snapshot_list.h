@@ -15,13 +15,10 @@ inline constexpr size_t kMaxPinnedSnapshotCount = 16;
 using PinnedSnapshots = std::vector<Lsn>;
 
 struct SnapshotList {
-  // Keeps the oldest, and lowers `bound` to any that it omits.
+  // The list has no limit, because any number of its oldest snapshots may have expired, which only the writer knows.
   void AddSnapshot(Lsn lsn) {
     const auto position = std::ranges::lower_bound(lsns, lsn);
     if (position == lsns.end() || *position != lsn) lsns.insert(position, lsn);
-    if (lsns.size() <= kMaxPinnedSnapshotCount) return;
-    LowerBound(lsns.back());
-    lsns.pop_back();
   }
   void LowerBound(Lsn lsn) { bound = std::min(bound, lsn); }
   // False only if no snapshot at `lsn` is in use.

@@ -64,6 +64,7 @@ void OldVersionCache::Run(LoopIndex loop) {
   for (SnapshotList previous_list;;) {
     const TimePoint start_time = GetTime();
     SnapshotList list = snapshots_.ListSnapshots();
+    if (list.lsns.size() > slots_.size()) list.lsns.resize(slots_.size());
     if (UpdateSlots(previous_list, list)) DiscardUnusedVersions();
     for (Slot& slot : slots_) AddChangedPages(slot, loop);
     previous_list = std::move(list);

@@ -66,9 +66,12 @@ SnapshotList SnapshotManager::ListSnapshots() {
   for (LoopIndex loop = 0; loop < loops_.GetCount(); ++loop) {
     const std::scoped_lock lock(states_[loop].lock);
     for (const Snapshot& snapshot : states_[loop].snapshots) {
-      if (snapshot.GetLsn() <= list.bound) list.AddSnapshot(snapshot.GetLsn());
+      if (snapshot.GetLsn() <= list.bound) list.lsns.push_back(snapshot.GetLsn());
     }
   }
+  // Outside the locks, which every statement takes.
+  std::ranges::sort(list.lsns);
+  list.lsns.erase(std::ranges::unique(list.lsns).begin(), list.lsns.end());
   return list;
 }
 

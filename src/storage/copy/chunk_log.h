@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/synchronization.h"
 #include "storage/copy/record_indexer.h"
 
 namespace hexad::storage {
@@ -39,6 +40,8 @@ class ChunkLog {
 
   // Notified when a copy gains a chunk, or its chain may have.
   [[nodiscard]] Event& GetNewChunkEvent() { return new_chunk_event_; }
+  // Held during a pass over a copy's unindexed chunks, which bounds the memory of all such passes.
+  [[nodiscard]] Semaphore& GetScanSemaphore() { return scan_semaphore_; }
   [[nodiscard]] uint64_t GetRecordCount() const { return record_count_; }
   // Counted like ChunkLocation::redo_bytes, for full copies.
   [[nodiscard]] uint64_t GetReceivedRedoBytes() const { return received_redo_bytes_; }
@@ -47,6 +50,8 @@ class ChunkLog {
   [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_; }
 
  private:
+  static constexpr size_t kMaxScanCount = 2;
+
   void SampleCommitLatency(Lsn chunk_end);
   [[nodiscard]] bool HasIndexMemory() const;
   // The usable copy that lacks the chunk, or null. Fails a copy that the chunk shows to have diverged.
@@ -61,6 +66,7 @@ class ChunkLog {
   EpochState& epochs_;
   RecordIndexer& indexer_;
   Event new_chunk_event_;
+  Semaphore scan_semaphore_{kMaxScanCount};
   uint64_t record_count_ = 0;
   uint64_t received_redo_bytes_ = 0;
   Duration commit_latency_{};

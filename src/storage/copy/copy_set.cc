@@ -143,9 +143,9 @@ WalFileNumber CopySet::GetFirstNeededFile(const SegmentCopy& copy) const {
   return std::min(copy.chain.GetOldestFile(copy.chain.GetBase()), copy.chain.GetOldestDetachedFile());
 }
 
-void CopySet::DropPinnedPages(SegmentCopy& copy, std::span<const Lsn> kept_snapshots) {
+void CopySet::DropPinnedPages(SegmentCopy& copy, absl::FunctionRef<bool(Lsn)> should_drop) {
   std::erase_if(copy.pinned_pages, [&](const auto& entry) {
-    if (std::ranges::count(kept_snapshots, entry.first) > 0) return false;
+    if (!should_drop(entry.first)) return false;
     entry.second->pages.AbandonFiles(obsolete_files_);
     return true;
   });

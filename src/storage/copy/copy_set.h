@@ -54,8 +54,8 @@ class CopySet {
   [[nodiscard]] pb::CopyRecord DescribeCopy(const SegmentCopy& copy) const;
   [[nodiscard]] WalFileNumber GetFirstNeededFile(const SegmentCopy& copy) const;
 
-  // Frees the copy's pinned pages, except those of `kept_snapshots`.
-  void DropPinnedPages(SegmentCopy& copy, std::span<const Lsn> kept_snapshots = {});
+  // Frees the pinned pages that the copy has stored for the snapshots that `should_drop` selects.
+  void DropPinnedPages(SegmentCopy& copy, absl::FunctionRef<bool(Lsn)> should_drop = [](Lsn) { return true; });
 
   void ReportDamagedPages(SegmentCopy& copy, std::span<const PageIndex> pages);
   // Raises each SCL over the chunks below `durable_position`, and verifies the copies that reach their targets.

@@ -41,6 +41,9 @@ struct TransferPlan {
   size_t total_stripe_count = 0;
 };
 
+// A call of ReadPages (storage/pages/page_builder.h).
+struct PageReadRequest;
+
 // This node's copy of one segment. It belongs to the main loop. A fiber that suspends holds it by CopyPointer, and
 // checks IsUsable afterwards.
 //
@@ -71,6 +74,7 @@ struct SegmentCopy {
   [[nodiscard]] bool FollowsFullCopies() const { return is_log_only && segment != kLogSegment; }
   [[nodiscard]] bool IsWritingPages() const { return is_writing_pages_; }
   [[nodiscard]] bool CanWritePages() const { return HasPages() && !IsWritingPages() && damaged_pages.empty(); }
+  [[nodiscard]] bool IsPageWriteLockRequested() const { return GetTime() < page_write_request_deadline; }
   // A full learner that is still filling, and that no controller has recently called urgent.
   [[nodiscard]] bool IsOptional() const { return !is_log_only && state.IsFilling() && GetTime() >= urgency_deadline; }
 
@@ -125,6 +129,9 @@ struct SegmentCopy {
   // How often indexed records have been removed from the end. Pages that were built before may include them.
   uint32_t cut_count = 0;
 
+  // The reads that need unindexed chunks, in order of arrival. The first one builds the pages of those behind it too.
+  std::vector<PageReadRequest*> unindexed_reads;
+
   PageStore pages;
   PinnedPageMap pinned_pages;
   // As the next manifest lists them.
@@ -152,6 +159,8 @@ struct SegmentCopy {
   TimePoint urgency_deadline = TimePoint::min();
   // Until then, commits wait for this copy, which would fill much sooner if a snapshot did not hold its peers' redo.
   TimePoint pin_request_deadline = TimePoint::min();
+  // A transfer or repair has found the PageWriteLock held, and will have tried again by then.
+  TimePoint page_write_request_deadline = TimePoint::min();
   // See CopyStatus.
   uint64_t fetch_progress_count = 0;
   // Set during a page transfer.

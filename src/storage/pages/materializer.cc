@@ -173,16 +173,21 @@ void Materializer::MeasureRedoRate(int period_count) {
 
 void Materializer::UpdatePace() {
   const double fill_ratio = static_cast<double>(backlog_.total_bytes) / static_cast<double>(options_.redo_memory_bytes);
+  const bool is_lock_requested = std::ranges::any_of(store_.GetCopies(), [](const auto& entry) {
+    return entry.second->IsWritingPages() && entry.second->IsPageWriteLockRequested();
+  });
   const double pause_ratio =
-      is_idle_ || store_.GetDiskSpace().IsReclaiming()
+      is_idle_ || is_lock_requested || store_.GetDiskSpace().IsReclaiming()
           ? 0
           : std::clamp((kUrgentPressure - fill_ratio) / (kUrgentPressure - kStartPressure), 0., 1.);
   // Materialization and cleaning take turns, so each must leave the other its share of the time.
   const double cleaning_ratio =
       std::min<double>(recent_cleaned_page_count_ / std::max(recent_materialized_page_count_, 1.), kMaxCleaningRatio);
-  const double pages_per_second =
-      std::max(static_cast<double>(options_.min_pages_per_second),
-               kMinSpeedRatio * lateness_ * (1 + cleaning_ratio) * redo_bytes_per_second_ / redo_bytes_per_page_);
+  // A page that changes may first be stored for a pinned snapshot.
+  const double pinning_ratio = store_.GetEpochs().GetPinnedSnapshots().empty() ? 0 : 1;
+  const double pages_per_second = std::max(static_cast<double>(options_.min_pages_per_second),
+                                           kMinSpeedRatio * lateness_ * (1 + cleaning_ratio + pinning_ratio) *
+                                               redo_bytes_per_second_ / redo_bytes_per_page_);
   page_interval_ = std::chrono::duration_cast<Duration>(1s * pause_ratio / pages_per_second);
   sort_pause_ = std::chrono::duration_cast<Duration>(kMaxSortPause * pause_ratio);
 }
@@ -236,8 +241,9 @@ void Materializer::RunJobs() {
     const double decay = materialized_count > 0 ? kJobDecay : 1;
     recent_materialized_page_count_ = decay * recent_materialized_page_count_ + static_cast<double>(materialized_count);
     recent_cleaned_page_count_ = decay * recent_cleaned_page_count_ + static_cast<double>(cleaned_count);
+    const bool has_merged = GetPressure() <= kUrgentPressure && MergePinnedPages();
     store_.GetManifests().ReleaseFiles();
-    if (materialized_count + cleaned_count > 0) continue;
+    if (materialized_count + cleaned_count > 0 || has_merged) continue;
     // Under pressure, redo that is only in the WAL is being indexed, and commits may be waiting for this node.
     const bool awaits_indexer = selected == nullptr && GetPressure() > kStartPressure;
     measurement_event_.Wait(awaits_indexer ? GetTime() + options_.maintenance_period / kIndexerPollsPerPeriod
@@ -300,7 +306,7 @@ CopyPointer Materializer::SelectCopyToMaterialize() const {
   CopyPointer selected;
   uint64_t selected_bytes = 0;
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    if (!copy->CanWritePages()) continue;
+    if (!copy->CanWritePages() || ShouldYieldPageWriteLock(*copy)) continue;
     const ChunkChain& chain = copy->chain;
     const Lsn target = GetTargetLsn(*copy);
     const WalFileNumber oldest_file = chain.GetOldestFile(chain.GetBase());
@@ -367,18 +373,27 @@ size_t Materializer::MaterializeCopy(SegmentCopy& copy) {
         });
     done_count += result.page_count;
     if (result.page_count > 0) {
-      const auto done_bytes = static_cast<uint64_t>(redo_bytes_per_page_ * static_cast<double>(result.page_count));
-      admitted_redo_limit_ =
-          std::min(admitted_redo_limit_ + done_bytes / kAdmissionDivisor,
-                   store_.GetChunkLog().GetReceivedRedoBytes() + options_.redo_memory_bytes / kAdmissionDivisor);
+      RaiseAdmissionLimit(static_cast<uint64_t>(redo_bytes_per_page_ * static_cast<double>(result.page_count)));
     }
-    if (result.page_count == 0 || !result.has_space || done_count == grouped.pages.size() || !copy.IsUsable()) {
+    if (result.page_count == 0 || !result.has_space || done_count == grouped.pages.size() || !copy.IsUsable() ||
+        ShouldYieldPageWriteLock(copy)) {
       return done_count;
     }
     CleanDuringJob(copy);
     StoreUrgentPages();
     if (!copy.IsUsable()) return done_count;
   }
+}
+
+void Materializer::RaiseAdmissionLimit(uint64_t materialized_redo_bytes) {
+  admitted_redo_limit_ =
+      std::min(admitted_redo_limit_ + materialized_redo_bytes / kAdmissionDivisor,
+               store_.GetChunkLog().GetReceivedRedoBytes() + options_.redo_memory_bytes / kAdmissionDivisor);
+}
+
+bool Materializer::ShouldYieldPageWriteLock(const SegmentCopy& copy) const {
+  // A transfer that keeps failing must not keep the job from ending, and on a full disk the transfer yields instead.
+  return copy.IsPageWriteLockRequested() && !copy.unfinished_transfer && !store_.GetDiskSpace().IsReclaiming();
 }
 
 void Materializer::StoreUrgentPages() {
@@ -467,7 +482,8 @@ size_t Materializer::RunCleaningStep(const SegmentCopy* locked_copy) {
 
 Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages,
                                                        ChainPoint base, SpaceUse space_use,
-                                                       const TransformImages& transform, PinnedPages* pinned) {
+                                                       const TransformImages& transform, PinnedPages* pinned,
+                                                       const PinnedPages* pinned_source) {
   // The batches in progress should still fit in the last file.
   const uint64_t max_bytes =
       (store_.GetDiskSpace().IsReclaiming() ? kReclaimingFilesPerCommit : kFilesPerCommit) *
@@ -494,7 +510,8 @@ Materializer::RewriteResult Materializer::RewritePages(SegmentCopy& copy, std::s
       const TimePoint start_time = std::max(next_start_time, GetTime());
       next_start_time = start_time + page_interval_.load() * batch_size;
       SleepUntil(start_time);
-      StoredImages batch = copy.pages.ReadImages(batch_pages);
+      StoredImages batch = (pinned_source == nullptr ? copy.pages : pinned_source->pages).ReadImages(batch_pages);
+      if (pinned_source != nullptr) batch.damaged_pages.clear();
       read_count += std::ranges::count_if(batch.images, [](const std::string& image) { return !image.empty(); });
       if (batch.damaged_pages.empty()) transform(first_index, batch);
       damaged_pages.insert(damaged_pages.end(), batch.damaged_pages.begin(), batch.damaged_pages.end());

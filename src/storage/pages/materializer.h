@@ -75,6 +75,10 @@ class Materializer {
   // Frees the pinned pages that no snapshot needs, and those of the oldest snapshot while they exceed their quota.
   void LimitPinnedPages();
   void ExpireSnapshots(Lsn last_lsn);
+  // The pinned snapshots above `expired_lsn_`.
+  [[nodiscard]] PinnedSnapshots ListKeptSnapshots() const;
+  // Frees the pinned pages that were stored for snapshots below all of those.
+  void DropUnusedPinnedPages();
   [[nodiscard]] double GetPressure() const;
   [[nodiscard]] bool HasSpaceToMaterialize(uint64_t redo_bytes) const;
   void UpdatePace();
@@ -99,7 +103,16 @@ class Materializer {
   // Stores the versions that pinned snapshots read of the pages that change up to `target`. Returns false if the copy's
   // pages must not advance yet. The caller holds its PageWriteLock.
   bool StorePinnedPages(SegmentCopy& copy, Lsn target);
-  bool StorePinnedPages(SegmentCopy& copy, Lsn target, Lsn snapshot);
+  // The same for one snapshot, and the pages that change up to `last_lsn`.
+  bool StorePinnedPages(SegmentCopy& copy, Lsn last_lsn, Lsn snapshot);
+  // One step of freeing the pinned pages of an ended snapshot, after copying those that older snapshots read. Returns
+  // true if it has made progress.
+  bool MergePinnedPages();
+  bool MergePinnedPages(SegmentCopy& copy, Lsn ended_snapshot, Lsn older_snapshot);
+  // Lets an overloaded node admit redo in proportion to the pages that it has written.
+  void RaiseAdmissionLimit(uint64_t materialized_redo_bytes);
+  // True if a job should end at its next commit, because a transfer or repair waits for the copy's PageWriteLock.
+  [[nodiscard]] bool ShouldYieldPageWriteLock(const SegmentCopy& copy) const;
   // Between two commits of a materialization of `copy`, frees its dead images before they exhaust the node.
   void CleanDuringJob(const SegmentCopy& copy);
 
@@ -110,9 +123,11 @@ class Materializer {
   };
   // Writes new images of `pages` on the background loop, and commits them unless one is damaged. It stops after a few
   // files, or if space runs out, so that their predecessors can be freed. The page base rises to `base` with the last
-  // page. With `pinned`, the images go there instead.
+  // page. With `pinned`, the images go there instead. With `pinned_source`, they come from there, and damaged ones are
+  // omitted.
   RewriteResult RewritePages(SegmentCopy& copy, std::span<const PageIndex> pages, ChainPoint base, SpaceUse space_use,
-                             const TransformImages& transform, PinnedPages* pinned = nullptr);
+                             const TransformImages& transform, PinnedPages* pinned = nullptr,
+                             const PinnedPages* pinned_source = nullptr);
 
   CopyStore& store_;
   PageCache& cache_;

@@ -6,21 +6,45 @@
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
 #include "storage/pages/materializer.h"
+#include "storage/pages/page_image.h"
 
 namespace hexad::storage {
 namespace {
 
 // The share of the redo memory that held redo may take before a pin releases it. That much starts a paced job.
 constexpr double kPinRequestRatio = 0.45;
+// Bounds the time for which a step of MergePinnedPages delays the next materialization.
+constexpr size_t kBatchesPerMergeStep = 64;
+
+std::shared_ptr<PinnedPages> FindOrAddPinnedPages(CopyStore& store, SegmentCopy& copy, Lsn snapshot) {
+  std::shared_ptr<PinnedPages>& entry = copy.pinned_pages[snapshot];
+  if (entry == nullptr) {
+    Environment& environment = store.GetEnvironment();
+    entry = std::make_shared<PinnedPages>(environment, store.GetOptions(), copy.segment, environment.DrawRandom());
+  }
+  return entry;
+}
 
 }  // namespace
 
-void Materializer::LimitPinnedPages() {
+PinnedSnapshots Materializer::ListKeptSnapshots() const {
   PinnedSnapshots snapshots = store_.GetEpochs().GetPinnedSnapshots();
   std::erase_if(snapshots, [&](Lsn lsn) { return lsn <= expired_lsn_; });
+  return snapshots;
+}
+
+void Materializer::DropUnusedPinnedPages() {
+  const PinnedSnapshots snapshots = ListKeptSnapshots();
+  const Lsn oldest_lsn = snapshots.empty() ? Lsn::GetMax() : snapshots.front();
+  for (const auto& [segment, copy] : store_.GetCopies()) {
+    store_.DropPinnedPages(*copy, [&](Lsn snapshot) { return snapshot < oldest_lsn; });
+  }
+}
+
+void Materializer::LimitPinnedPages() {
+  DropUnusedPinnedPages();
   Lsn oldest_lsn = Lsn::GetMax();
   for (const auto& [segment, copy] : store_.GetCopies()) {
-    store_.DropPinnedPages(*copy, snapshots);
     if (!copy->pinned_pages.empty()) oldest_lsn = std::min(oldest_lsn, copy->pinned_pages.begin()->first);
   }
   // The quota is half of the surplus that the node would have without pinned pages.
@@ -40,35 +64,40 @@ void Materializer::ExpireSnapshots(Lsn last_lsn) {
   spdlog::warn("the node has no disk space for the pages of the snapshot at LSN {}: pinned_bytes={}", last_lsn,
                store_.GetPinnedPageBytes());
   expired_lsn_ = std::max(expired_lsn_, last_lsn);
-  PinnedSnapshots snapshots = store_.GetEpochs().GetPinnedSnapshots();
-  std::erase_if(snapshots, [&](Lsn lsn) { return lsn <= expired_lsn_; });
-  for (const auto& [segment, copy] : store_.GetCopies()) store_.DropPinnedPages(*copy, snapshots);
+  DropUnusedPinnedPages();
 }
 
 bool Materializer::StorePinnedPages(SegmentCopy& copy, Lsn target) {
   // Copied, because it may change during a job. Any snapshot that joins it then is at or above `target`.
-  return std::ranges::all_of(PinnedSnapshots(store_.GetEpochs().GetPinnedSnapshots()), [&](Lsn snapshot) {
-    return snapshot <= expired_lsn_ || snapshot >= target || StorePinnedPages(copy, target, snapshot);
-  });
+  const PinnedSnapshots snapshots = ListKeptSnapshots();
+  // Each record replaces a version of only the newest snapshot below it, from which older ones read that version too.
+  // The oldest goes first, so that FindPinnedStore never returns a newer version than one that is still to be stored.
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    const Lsn snapshot = snapshots[index];
+    const Lsn last_lsn = index + 1 < snapshots.size() ? std::min(target, snapshots[index + 1]) : target;
+    if (snapshot <= expired_lsn_ || std::max(snapshot, copy.page_base.lsn) >= last_lsn) continue;
+    if (!StorePinnedPages(copy, last_lsn, snapshot)) return false;
+  }
+  return true;
 }
 
-bool Materializer::StorePinnedPages(SegmentCopy& copy, Lsn target, Lsn snapshot) {
+bool Materializer::StorePinnedPages(SegmentCopy& copy, Lsn last_lsn, Lsn snapshot) {
   if (store_.GetDiskSpace().IsReclaiming()) {
     ExpireSnapshots(snapshot);
     return true;
   }
-  Environment& environment = store_.GetEnvironment();
-  std::shared_ptr<PinnedPages>& entry = copy.pinned_pages[snapshot];
-  if (entry == nullptr)
-    entry = std::make_shared<PinnedPages>(environment, options_, copy.segment, environment.DrawRandom());
-  const std::shared_ptr<PinnedPages> pinned = entry;
+  const std::shared_ptr<PinnedPages> pinned = FindOrAddPinnedPages(store_, copy, snapshot);
+  if (pinned->stored_lsn >= last_lsn) return true;
   const auto is_dropped = [&] { return !copy.pinned_pages.contains(snapshot); };
 
   const RedoSnapshot redo = copy.redo.GetSnapshot();
   const RedoAddress begin = copy.redo.FindEnd(std::max({snapshot, pinned->stored_lsn, copy.page_base.lsn}));
-  const RedoAddress end = copy.redo.FindEnd(target);
+  const RedoAddress end = copy.redo.FindEnd(last_lsn);
   PagesToPin missing;
-  RunOnLoop(background_loop_, [&] { missing = FindPagesToPin(redo, begin, end, snapshot, *pinned); });
+  // Copied, because the main loop may drop entries meanwhile.
+  const PinnedPageMap pinned_pages = copy.pinned_pages;
+  RunOnLoop(background_loop_, [&] { missing = FindPagesToPin(redo, begin, end, snapshot, pinned_pages); });
+  const auto redo_bytes = static_cast<double>(copy.GetRedoBytes(std::max(snapshot, copy.page_base.lsn), last_lsn));
   for (size_t done_count = 0; done_count < missing.pages.size() && !is_dropped();) {
     RecordProbe("storage.pages_pinned");
     const auto pages = std::span(missing.pages).subspan(done_count);
@@ -85,9 +114,50 @@ bool Materializer::StorePinnedPages(SegmentCopy& copy, Lsn target, Lsn snapshot)
     if (!copy.damaged_pages.empty()) return false;
     if (result.page_count == 0 || !result.has_space) ExpireSnapshots(snapshot);
     done_count += result.page_count;
+    RaiseAdmissionLimit(static_cast<uint64_t>(redo_bytes * static_cast<double>(result.page_count) /
+                                              static_cast<double>(missing.pages.size())));
   }
-  pinned->stored_lsn = std::max(pinned->stored_lsn, target);
+  pinned->stored_lsn = last_lsn;
   return copy.IsUsable();
+}
+
+bool Materializer::MergePinnedPages() {
+  const PinnedSnapshots snapshots = ListKeptSnapshots();
+  if (snapshots.empty() || store_.GetDiskSpace().IsReclaiming()) return false;
+  for (const CopyPointer& copy : store_.ListCopies()) {
+    for (const auto& [snapshot, pinned] : copy->pinned_pages) {
+      const auto newer = std::ranges::upper_bound(snapshots, snapshot);
+      if (newer != snapshots.begin() && *std::prev(newer) != snapshot) {
+        return MergePinnedPages(*copy, snapshot, *std::prev(newer));
+      }
+    }
+  }
+  return false;
+}
+
+bool Materializer::MergePinnedPages(SegmentCopy& copy, Lsn ended_snapshot, Lsn older_snapshot) {
+  const std::shared_ptr<PinnedPages> source = copy.pinned_pages.at(ended_snapshot);
+  const std::shared_ptr<PinnedPages> destination = FindOrAddPinnedPages(store_, copy, older_snapshot);
+  std::vector<PageIndex> pages;
+  for (PageIndex page = source->merged_page_limit;
+       page < source->pages.GetPageLimit() && pages.size() < kBatchesPerMergeStep * options_.batch_page_count; ++page) {
+    if (source->pages.HasPage(page) && !destination->pages.HasPage(page)) pages.push_back(page);
+  }
+  if (pages.empty()) {
+    store_.DropPinnedPages(copy, [&](Lsn snapshot) { return snapshot == ended_snapshot; });
+    return true;
+  }
+  RecordProbe("storage.pinned_pages_merged");
+  const auto clear_newer_images = [&](size_t /*first_index*/, StoredImages& batch) {
+    for (std::string& image : batch.images) {
+      if (!image.empty() && GetPageImageHeader(image).lsn > older_snapshot) image.clear();
+    }
+  };
+  const RewriteResult result =
+      RewritePages(copy, pages, {}, SpaceUse::kOptionalCopy, clear_newer_images, destination.get(), source.get());
+  if (result.page_count == 0 || !result.has_space) return false;
+  source->merged_page_limit = pages[result.page_count - 1] + 1;
+  return true;
 }
 
 }  // namespace hexad::storage

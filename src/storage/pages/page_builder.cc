@@ -1,6 +1,9 @@
 #include "storage/pages/page_builder.h"
 
 #include <algorithm>
+#include <array>
+#include <optional>
+#include <set>
 
 #include "absl/container/inlined_vector.h"
 #include "protocol/redo_operations.h"
@@ -9,31 +12,25 @@
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
+
+struct PageReadRequest {
+  std::span<const PageIndex> pages;
+  Lsn lsn;
+  // Set once a pass has served it.
+  std::optional<absl::StatusOr<std::vector<Page>>> result = std::nullopt;
+  // Notified when it has its result, or has become the first of SegmentCopy::unindexed_reads.
+  Event event = {};
+};
+
 namespace {
 
 // A hot page can have a million outstanding records, which must not hold up the commits on the same loop.
 constexpr size_t kRecordsPerYield = 2048;
-constexpr size_t kChunksPerRead = 16;
+// One pass over unindexed chunks takes no further request beyond this many pages, which are 16 MiB.
+constexpr size_t kMaxPagesPerScan = 2048;
 
 absl::Status MakeDamageError(const SegmentCopy& copy, PageIndex page) {
   return MakeError(absl::StatusCode::kUnavailable, "page {} of segment {} is damaged", page, copy.segment);
-}
-
-absl::Status ReportDamage(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages) {
-  store.ReportDamagedPages(copy, pages);
-  return MakeDamageError(copy, pages.front());
-}
-
-absl::StatusOr<std::vector<Page>> ReadStoredPages(CopyStore& store, SegmentCopy& copy,
-                                                  std::span<const PageIndex> pages) {
-  const StoredImages stored = copy.pages.ReadImages(pages);
-  if (!stored.damaged_pages.empty()) return ReportDamage(store, copy, stored.damaged_pages);
-  std::vector<Page> results(pages.size());
-  for (size_t index = 0; index < pages.size(); ++index) {
-    if (!DecodePageImage(stored.images[index], results[index]))
-      return ReportDamage(store, copy, pages.subspan(index, 1));
-  }
-  return results;
 }
 
 // Newest first.
@@ -52,36 +49,145 @@ RecordList ListIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record,
   return addresses;
 }
 
-// The chunks that are not indexed, and may have a record of `pages` at or below `lsn`.
-std::vector<ChunkLocation> ListUnindexedChunks(const SegmentCopy& copy, std::span<const PageIndex> pages, Lsn lsn) {
-  std::vector<ChunkLocation> chunks;
-  if (copy.indexed_lsn >= lsn) return chunks;
-  const auto [min_page, max_page] = std::ranges::minmax(pages);
-  copy.chain.VisitChunks(copy.indexed_lsn, [&, min_page = min_page, max_page = max_page](const ChunkLocation& chunk) {
-    if (chunk.min_page <= max_page && chunk.max_page >= min_page) chunks.push_back(chunk);
-    return chunk.end < lsn;
+// Visits the chunks that are not indexed, and may have a record of `pages` at or below `lsn`, until `visit` returns
+// false.
+void VisitUnindexedChunks(const SegmentCopy& copy, std::span<const PageIndex> pages, Lsn lsn,
+                          absl::FunctionRef<bool(const ChunkLocation&)> visit) {
+  if (copy.indexed_lsn >= std::min(lsn, copy.chain.GetTail()) || pages.empty()) return;
+  const auto range = std::ranges::minmax(pages);
+  copy.chain.VisitChunks(copy.indexed_lsn, [&](const ChunkLocation& chunk) {
+    return (chunk.min_page > range.max || chunk.max_page < range.min || visit(chunk)) && chunk.end < lsn;
   });
-  return chunks;
 }
 
+bool HasUnindexedChunks(const SegmentCopy& copy, std::span<const PageIndex> pages, Lsn lsn) {
+  bool has_chunk = false;
+  VisitUnindexedChunks(copy, pages, lsn, [&](const ChunkLocation&) {
+    has_chunk = true;
+    return false;
+  });
+  return has_chunk;
+}
+
+// One page of a request.
+struct PageTarget {
+  PageIndex index = 0;
+  PageReadRequest* request = nullptr;
+  Page* page = nullptr;
+  RedoAddress last_record = 0;
+};
+
+// `targets` are ordered by index.
 absl::Status ApplyUnindexedChunks(CopyStore& store, SegmentCopy& copy, std::span<const ChunkLocation> chunks,
-                                  std::span<const PageIndex> pages, Lsn lsn, std::span<Page> results) {
-  RecordProbe("storage.read_from_wal");
-  const absl::StatusOr<std::vector<std::string>> contents = store.GetChunkLog().ReadChunks(copy, chunks);
-  if (!contents.ok()) return absl::UnavailableError(contents.status().message());
+                                  std::span<const PageTarget> targets) {
+  const StorageOptions& options = store.GetOptions();
   std::string buffer;
   std::vector<RedoRecord> records;
-  for (std::string_view encoded : *contents) {
-    HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(encoded));
-    records.clear();
-    HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, buffer, records));
-    for (const RedoRecord& record : records) {
-      const auto page = std::ranges::find(pages, record.page.index);
-      if (page == pages.end() || record.lsn > lsn) continue;
-      ApplyIfNewer(record, results[page - pages.begin()]).IgnoreError();
+  size_t record_count = 0;
+  while (!chunks.empty()) {
+    size_t chunk_count = 1;
+    for (size_t bytes = chunks.front().size; chunk_count < std::min(chunks.size(), options.max_fetch_chunk_count) &&
+                                             bytes + chunks[chunk_count].size <= options.max_fetch_bytes;) {
+      bytes += chunks[chunk_count++].size;
+    }
+    RecordProbe("storage.read_from_wal");
+    const ChunkLog::ChunkContents contents = store.GetChunkLog().ReadChunks(copy, chunks.first(chunk_count));
+    if (!contents.ok()) return absl::UnavailableError(contents.status().message());
+    chunks = chunks.subspan(chunk_count);
+    for (std::string_view encoded : *contents) {
+      HEXAD_ASSIGN_OR_RETURN(const Chunk chunk, ConsumeChunk(encoded));
+      records.clear();
+      HEXAD_RETURN_IF_ERROR(DecodeRecords(chunk, buffer, records));
+      for (const RedoRecord& record : records) {
+        for (const PageTarget& target : std::ranges::equal_range(targets, record.page.index, {}, &PageTarget::index)) {
+          if (record.lsn <= target.request->lsn) ApplyIfNewer(record, *target.page).IgnoreError();
+        }
+        if (++record_count % kRecordsPerYield == 0) Yield();
+      }
     }
   }
   return absl::OkStatus();
+}
+
+// Sets the result of each request, with one pass over the unindexed chunks.
+void BuildPages(CopyStore& store, SegmentCopy& copy, std::span<PageReadRequest* const> requests) {
+  const auto fail_requests = [&](const absl::Status& status) {
+    for (PageReadRequest* request : requests) request->result = status;
+  };
+  if (!copy.IsUsable() || !copy.HasLoadedDeltas()) {
+    return fail_requests(MakeError(absl::StatusCode::kUnavailable, "the copy of segment {} {}", copy.segment,
+                                   copy.IsUsable() ? "is loading its delta files" : "has failed or been removed"));
+  }
+  // All three sources are located before the first suspension, so materialization cannot open a gap between them.
+  const RedoSnapshot redo = copy.redo.GetSnapshot();
+  std::vector<std::vector<Page>> results(requests.size());
+  std::vector<PageTarget> targets;
+  Lsn max_lsn;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    PageReadRequest& request = *requests[index];
+    results[index].resize(request.pages.size());
+    for (size_t offset = 0; offset < request.pages.size(); ++offset) {
+      const PageIndex page = request.pages[offset];
+      targets.push_back({page, &request, &results[index][offset], copy.redo.FindLastRecord(page, request.lsn)});
+    }
+    max_lsn = std::max(max_lsn, request.lsn);
+  }
+  std::ranges::stable_sort(targets, {}, &PageTarget::index);
+  std::vector<PageIndex> pages;
+  for (const PageTarget& target : targets) {
+    if (pages.empty() || pages.back() != target.index) pages.push_back(target.index);
+  }
+  std::vector<ChunkLocation> chunks;
+  VisitUnindexedChunks(copy, pages, max_lsn, [&](const ChunkLocation& chunk) {
+    chunks.push_back(chunk);
+    return true;
+  });
+
+  StoredImages stored = copy.pages.ReadImages(pages);
+  std::set<PageIndex> damaged_pages(stored.damaged_pages.begin(), stored.damaged_pages.end());
+  for (const PageTarget& target : targets) {
+    const std::string& image = stored.images[std::ranges::lower_bound(pages, target.index) - pages.begin()];
+    if (!DecodePageImage(image, *target.page)) damaged_pages.insert(target.index);
+  }
+  stored = {};
+  store.ReportDamagedPages(copy, std::vector(damaged_pages.begin(), damaged_pages.end()));
+  std::vector<absl::Status> statuses(requests.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    for (const PageIndex page : requests[index]->pages) {
+      if (damaged_pages.contains(page)) statuses[index].Update(MakeDamageError(copy, page));
+    }
+  }
+  std::erase_if(targets, [&](const PageTarget& target) { return damaged_pages.contains(target.index); });
+  for (const PageTarget& target : targets) ApplyIndexedRecords(redo, target.last_record, *target.page);
+  if (const absl::Status status = ApplyUnindexedChunks(store, copy, chunks, targets); !status.ok()) {
+    return fail_requests(status);
+  }
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (statuses[index].ok()) {
+      requests[index]->result = std::move(results[index]);
+    } else {
+      requests[index]->result = statuses[index];
+    }
+  }
+}
+
+// Queues `request`, and returns once it has its result. A waiting request holds no page and no chunk.
+void BuildPagesInSharedScan(CopyStore& store, SegmentCopy& copy, PageReadRequest& request) {
+  std::vector<PageReadRequest*>& queue = copy.unindexed_reads;
+  queue.push_back(&request);
+  if (queue.size() > 1) request.event.Wait();
+  if (request.result) return;
+  Semaphore& semaphore = store.GetChunkLog().GetScanSemaphore();
+  semaphore.Acquire();
+  std::vector<PageReadRequest*> requests;
+  for (size_t page_count = 0; requests.size() < queue.size() && page_count < kMaxPagesPerScan;) {
+    page_count += requests.emplace_back(queue[requests.size()])->pages.size();
+  }
+  BuildPages(store, copy, requests);
+  semaphore.Release();
+  queue.erase(queue.begin(), queue.begin() + std::ssize(requests));
+  for (PageReadRequest* served : requests) served->event.Notify();
+  if (!queue.empty()) queue.front()->event.Notify();
 }
 
 }  // namespace
@@ -114,7 +220,7 @@ size_t ApplyIndexedRecords(const RedoSnapshot& redo, RedoAddress last_record, Pa
 }
 
 bool HasUnindexedRecords(const SegmentCopy& copy, PageIndex page, Lsn lsn) {
-  return copy.indexed_lsn < std::min(lsn, copy.chain.GetTail()) && !ListUnindexedChunks(copy, {&page, 1}, lsn).empty();
+  return copy.indexed_lsn < std::min(lsn, copy.chain.GetTail()) && HasUnindexedChunks(copy, {&page, 1}, lsn);
 }
 
 PageRead::PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, const Page* older_version)
@@ -130,11 +236,11 @@ PageRead::PageRead(CopyPointer copy, PageIndex page, Lsn lsn, PageCache& cache, 
               .complete_lsn = std::clamp(lsn, copy_->page_base.lsn, copy_->indexed_lsn)},
       is_cache_enabled_(cache.IsEnabled()),
       is_admitted_(older_version != nullptr || cache.ShouldAdmitPage()) {
-  const auto pinned = copy_->pinned_pages.find(lsn);
-  if (pinned == copy_->pinned_pages.end() || !pinned->second->pages.HasPage(page)) return;
+  const PageStore* pinned = FindPinnedStore(copy_->pinned_pages, page, lsn);
+  if (pinned == nullptr) return;
   RecordProbe("storage.pinned_page_read");
   is_pinned_ = true;
-  image_location_ = pinned->second->pages.LocateImage(page);
+  image_location_ = pinned->LocateImage(page);
   cached_.page = nullptr;
 }
 
@@ -162,7 +268,8 @@ absl::Status ReadCachedPage(CopyStore& store, PageCache& cache, const CopyPointe
   if (HasUnindexedRecords(*copy, index, lsn)) {
     HEXAD_ASSIGN_OR_RETURN(const std::vector<Page> pages, ReadPages(store, *copy, {&index, 1}, lsn));
     page = pages.front();
-    return absl::OkStatus();
+    // A snapshot may have been pinned while the read was queued.
+    if (page.lsn <= lsn || !copy->IsUsable() || HasUnindexedRecords(*copy, index, lsn)) return absl::OkStatus();
   }
   const PageCache::Lookup lookup = cache.FindPage(*copy, index, lsn);
   if (lookup.is_current) {
@@ -177,22 +284,13 @@ absl::Status ReadCachedPage(CopyStore& store, PageCache& cache, const CopyPointe
 
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
                                             Lsn lsn) {
-  if (!copy.HasLoadedDeltas()) {
-    return MakeError(absl::StatusCode::kUnavailable, "the delta files of segment {} are being loaded", copy.segment);
+  PageReadRequest request{pages, lsn};
+  if (copy.HasLoadedDeltas() && HasUnindexedChunks(copy, pages, lsn)) {
+    BuildPagesInSharedScan(store, copy, request);
+  } else {
+    BuildPages(store, copy, std::array{&request});
   }
-  // All three sources are located before the first suspension, so materialization cannot open a gap between them.
-  const RedoSnapshot redo = copy.redo.GetSnapshot();
-  std::vector<RedoAddress> last_records;
-  last_records.reserve(pages.size());
-  for (const PageIndex page : pages) last_records.push_back(copy.redo.FindLastRecord(page, lsn));
-  const std::vector<ChunkLocation> chunks = ListUnindexedChunks(copy, pages, lsn);
-  HEXAD_ASSIGN_OR_RETURN(std::vector<Page> results, ReadStoredPages(store, copy, pages));
-  for (size_t index = 0; index < pages.size(); ++index) ApplyIndexedRecords(redo, last_records[index], results[index]);
-  for (size_t index = 0; index < chunks.size(); index += kChunksPerRead) {
-    const auto batch = std::span(chunks).subspan(index, std::min(kChunksPerRead, chunks.size() - index));
-    HEXAD_RETURN_IF_ERROR(ApplyUnindexedChunks(store, copy, batch, pages, lsn, results));
-  }
-  return results;
+  return *std::move(request.result);
 }
 
 }  // namespace hexad::storage

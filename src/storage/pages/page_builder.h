@@ -13,7 +13,7 @@ namespace hexad::storage {
 // Reads pages of a copy whose chain has every record up to `lsn`, which no cut can void. Each result is the stored
 // page with its records up to `lsn` applied, so it is newer than `lsn` if the stored page is. It may be invalid.
 // Returns Unavailable if a page is damaged, and schedules its repair. Suspends if it must. It reads the disk,
-// whatever is cached.
+// whatever is cached. Concurrent calls share their passes over the chunks that are only in the WAL.
 absl::StatusOr<std::vector<Page>> ReadPages(CopyStore& store, SegmentCopy& copy, std::span<const PageIndex> pages,
                                             Lsn lsn);
 

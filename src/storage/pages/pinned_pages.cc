@@ -13,8 +13,15 @@ constexpr size_t kRecordsPerYield = 16384;
 
 }  // namespace
 
+const PageStore* FindPinnedStore(const PinnedPageMap& pinned_pages, PageIndex page, Lsn snapshot) {
+  for (auto entry = pinned_pages.lower_bound(snapshot); entry != pinned_pages.end(); ++entry) {
+    if (entry->second->pages.HasPage(page)) return &entry->second->pages;
+  }
+  return nullptr;
+}
+
 PagesToPin FindPagesToPin(const RedoSnapshot& redo, RedoAddress begin, RedoAddress end, Lsn snapshot,
-                          const PinnedPages& pinned) {
+                          const PinnedPageMap& pinned_pages) {
   std::vector<std::pair<PageIndex, RedoAddress>> entries;
   std::vector<bool> is_visited;
   size_t record_count = 0;
@@ -25,7 +32,8 @@ PagesToPin FindPagesToPin(const RedoSnapshot& redo, RedoAddress begin, RedoAddre
     if (is_visited[page]) return;
     is_visited[page] = true;
     const RedoAddress previous = redo.GetPreviousRecord(address);
-    if (!pinned.pages.HasPage(page) && (previous == 0 || redo.GetRecord(previous).lsn <= snapshot)) {
+    if (FindPinnedStore(pinned_pages, page, snapshot) == nullptr &&
+        (previous == 0 || redo.GetRecord(previous).lsn <= snapshot)) {
       entries.emplace_back(page, previous);
     }
   });

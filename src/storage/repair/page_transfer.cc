@@ -16,6 +16,8 @@ namespace {
 
 // A repeated transfer waits for cleaning for at most this many gossip periods.
 constexpr int kMaxCleaningPeriodCount = 3;
+// A transfer that finds the PageWriteLock held tries again within this many gossip periods.
+constexpr int kLockRequestPeriodCount = 3;
 // A request is abandoned once it has taken this many times as long as another source needs for a full stripe.
 constexpr int kSlowSourceFactor = 16;
 constexpr Duration kSlowSourceCheckPeriod = 500ms;
@@ -202,6 +204,10 @@ PageTransfer::Result PageTransfer::TransferPages(SegmentCopy& copy, std::span<co
   if (!transfer_slots_.Acquire(sources.size(), GetTime() + options_.gossip_period)) return Result::kQueued;
   // The chain may have grown during the wait.
   const bool is_needed = copy.HasPages() && copy.chain.GetTail() < GetLowestBase(sources).lsn;
+  if (is_needed) {
+    copy.page_write_request_deadline =
+        copy.IsWritingPages() ? GetTime() + kLockRequestPeriodCount * options_.gossip_period : TimePoint::min();
+  }
   const bool is_complete = is_needed && !copy.IsWritingPages() && RunTransfer(copy, sources);
   transfer_slots_.Release();
   return is_complete ? Result::kComplete : Result::kIncomplete;

@@ -12,6 +12,8 @@
 namespace hexad::storage {
 namespace {
 
+// A repair that finds the PageWriteLock held tries again within this many scrub periods.
+constexpr int kLockRequestPeriodCount = 3;
 // The WAL is read once in this many periods.
 constexpr int kWalCheckPeriodCount = 10;
 // The pause after a pass over the files is one to two times this multiple of its duration, within these numbers of
@@ -50,7 +52,13 @@ void Scrubber::Start() {
       store_.GetManifests().SetScrubPosition(next_page_);
       for (const CopyPointer& copy : store_.ListCopies()) {
         const bool is_damaged = !copy->damaged_pages.empty() || !copy->pages.GetDamagedFiles().empty();
-        if (is_damaged && copy->IsUsable() && !copy->IsWritingPages()) RepairCopy(*copy);
+        if (!is_damaged || !copy->IsUsable()) continue;
+        if (copy->IsWritingPages()) {
+          copy->page_write_request_deadline = GetTime() + kLockRequestPeriodCount * options_.scrub_period;
+        } else {
+          copy->page_write_request_deadline = TimePoint::min();
+          RepairCopy(*copy);
+        }
       }
     }
   });

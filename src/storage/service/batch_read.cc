@@ -1,5 +1,6 @@
 #include "storage/service/batch_read.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "absl/container/inlined_vector.h"
@@ -100,13 +101,15 @@ void BatchReadExecutor::ExecuteReads(std::span<const ReadableVersion> versions, 
   }
   results.reserve(result_bytes);
   std::vector<Miss> misses;
-  std::vector<size_t> unindexed_reads;
+  // The indexes of the reads that need unindexed chunks, by version.
+  std::vector<std::vector<size_t>> unindexed_reads;
   for (size_t index = 0; index < reads.size(); ++index) {
     const BatchedRead& read = reads[index];
     const auto& [copy, lsn] = versions[read.version_index];
     if (copy == nullptr) continue;
     if (HasUnindexedRecords(*copy, read.page_index, lsn)) {
-      unindexed_reads.push_back(index);
+      unindexed_reads.resize(versions.size());
+      unindexed_reads[read.version_index].push_back(index);
       continue;
     }
     const PageCache::Lookup lookup = cache_.FindPage(*copy, read.page_index, lsn);
@@ -130,13 +133,16 @@ void BatchReadExecutor::ExecuteReads(std::span<const ReadableVersion> versions, 
     batch->results.reserve(result_bytes / reads.size() * batch->misses.size());
     Spawn([this, batch] { ExecuteMisses(*batch); });
   }
-  RunConcurrently(unindexed_reads.size(), kMaxBatchReadCount, [&](size_t rank) {
-    const BatchedRead& read = reads[unindexed_reads[rank]];
-    const auto& [copy, lsn] = versions[read.version_index];
-    if (!copy->IsUsable()) return;
-    const absl::StatusOr<std::vector<Page>> pages = ReadPages(store_, *copy, {&read.page_index, 1}, lsn);
-    if (pages.ok() && IsServable(pages->front(), lsn)) {
-      AppendReadResult(unindexed_reads[rank], pages->front(), read.query, results);
+  RunConcurrently(unindexed_reads.size(), kMaxBatchReadCount, [&](size_t version_index) {
+    const std::vector<size_t>& read_indexes = unindexed_reads[version_index];
+    if (read_indexes.empty()) return;
+    const auto& [copy, lsn] = versions[version_index];
+    std::vector<PageIndex> page_indexes(read_indexes.size());
+    std::ranges::transform(read_indexes, page_indexes.begin(), [&](size_t index) { return reads[index].page_index; });
+    const absl::StatusOr<std::vector<Page>> pages = ReadPages(store_, *copy, page_indexes, lsn);
+    for (size_t rank = 0; pages.ok() && rank < read_indexes.size(); ++rank) {
+      const size_t index = read_indexes[rank];
+      if (IsServable((*pages)[rank], lsn)) AppendReadResult(index, (*pages)[rank], reads[index].query, results);
     }
   });
   if (batch == nullptr) return;

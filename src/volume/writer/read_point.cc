@@ -26,8 +26,15 @@ Lsn ReadPoint::Advance(TimePoint now, Lsn durable_lsn, const SnapshotList& snaps
   if (requests_pin && !history_.empty() && pinned_snapshots_.size() < kMaxPinnedSnapshotCount &&
       std::max(history_.front().first, pin_time_) < now - GetMinAgeLimit()) {
     pin_time_ = now;
-    const Lsn next_lsn = FindSnapshotFrom(snapshots, Lsn::FromValue(read_point_.GetValue() + 1));
-    RaiseReadPoint(std::min(durable_lsn, next_lsn), snapshots);
+    // The oldest snapshot may hold little more redo than the next, so this releases half of the held period at least.
+    const TimePoint cutoff_time = now - std::max(GetMinAgeLimit(), (now - history_.front().first) / 2);
+    for (Lsn previous_point = Lsn::GetMax(); read_point_ != previous_point && !history_.empty() &&
+                                             history_.front().first < cutoff_time &&
+                                             pinned_snapshots_.size() < kMaxPinnedSnapshotCount;) {
+      previous_point = read_point_;
+      const Lsn next_lsn = FindSnapshotFrom(snapshots, Lsn::FromValue(read_point_.GetValue() + 1));
+      RaiseReadPoint(std::min(durable_lsn, next_lsn), snapshots);
+    }
   }
   while (!history_.empty() && now - history_.front().first > age_limit) {
     RecordProbe("volume.snapshot_expired");

@@ -111,6 +111,70 @@ TEST_F(PinnedPagesTest, EachPageIsStoredOnceAndFreedWithTheSnapshot) {
   });
 }
 
+TEST_F(PinnedPagesTest, SnapshotsShareImagesAndMayEndInAnyOrder) {
+  GetOptions().redo_memory_bytes = size_t{256} << 10;
+  RunTest([&] {
+    CommitChunks(kVoters, 50);
+    std::vector<LogModel> snapshots;
+    for (size_t count = 0; count < kMaxPinnedSnapshotCount; ++count) {
+      CommitChunks(kVoters, 1, /*record_count=*/2);
+      snapshots.push_back(GetModel());
+      GetPinnedSnapshots().push_back(GetModel().GetTail());
+    }
+    ReplaceEveryPage();
+    const auto expect_shared_images = [&] {
+      uint64_t pinned_bytes = 0;
+      for (const std::string& name : ListPinnedFiles()) pinned_bytes += GetFileBytes(0, name);
+      // Each snapshot has a file of at least two blocks.
+      EXPECT_LT(pinned_bytes,
+                3 * (GetFileBytes(0, kPageFilePrefix) - pinned_bytes) + snapshots.size() * 4 * kDiskBlockBytes);
+      for (const LogModel& snapshot : snapshots) EXPECT_TRUE(HasPages(0, snapshot));
+    };
+    expect_shared_images();
+    // The newest snapshot has most of the images.
+    for (const ptrdiff_t index : {15, 14, 7, 0, 11, 10, 9, 3, 3, 6, 5, 4, 0, 2, 1}) {
+      const size_t merged_count = GetSimulator().GetProbeCount("storage.pinned_pages_merged");
+      const bool is_newest = index + 1 == std::ssize(snapshots);
+      snapshots.erase(snapshots.begin() + index);
+      GetPinnedSnapshots().erase(GetPinnedSnapshots().begin() + index);
+      CommitChunks(kVoters, 3);
+      expect_shared_images();
+      Sleep(3s);
+      EXPECT_GE(GetSimulator().GetProbeCount("storage.pinned_pages_merged"), merged_count + (is_newest ? 1 : 0));
+    }
+    RestartAlone();
+    expect_shared_images();
+  });
+}
+
+TEST_F(PinnedPagesTest, ConcurrentReadsOfUnindexedRedoShareTheirPassesOverTheWal) {
+  RunTest([&] {
+    HoldReadPoint(true);
+    CommitChunks(kVoters, 150);
+    const LogModel older = GetModel();
+    CommitChunks(kVoters, 50);
+    const auto count_wal_reads = [&](size_t reader_count) {
+      const uint64_t initial_count = GetSimulator().GetProbeCount("storage.read_from_wal");
+      const std::array versions = {GetVersion(0, GetModel().GetTail()), GetVersion(0, older.GetTail())};
+      RunConcurrently(reader_count, reader_count, [&](size_t index) {
+        const auto& pages = (index % 2 == 0 ? GetModel() : older).GetPages();
+        const auto& [page_index, expected] =
+            *std::next(pages.begin(), static_cast<ptrdiff_t>((kPageCount + index) / 2 % pages.size()));
+        pb::ReadPageRequest request;
+        *request.mutable_version() = versions.at(index % 2);
+        request.set_page_index(page_index);
+        const absl::StatusOr<pb::ReadPageReply> reply = Call<pb::ReadPageReply>(0, request);
+        ASSERT_EQ(reply.status(), absl::OkStatus());
+        EXPECT_EQ(std::memcmp(reply->page().data(), &expected, kPageBytes), 0) << "page " << page_index;
+      });
+      return GetSimulator().GetProbeCount("storage.read_from_wal") - initial_count;
+    };
+    const uint64_t reads_per_pass = count_wal_reads(1);
+    ASSERT_GT(reads_per_pass, 1);
+    EXPECT_LE(count_wal_reads(200), 4 * reads_per_pass);
+  });
+}
+
 TEST_F(PinnedPagesTest, NodeThatHearsOnlyFromPeersPinsToo) {
   RunTest([&] {
     const LogModel snapshot = CommitAndPinSnapshot();

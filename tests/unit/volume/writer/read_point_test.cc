@@ -64,12 +64,12 @@ class PinningTest : public testing::Test {
   int second_ = 1;
 };
 
-TEST_F(PinningTest, RequestPinsOneSnapshotAtATime) {
-  EXPECT_EQ(AdvanceUntil(20, {3, 9}, 40, false), 3);
-  EXPECT_EQ(AdvanceUntil(22, {3, 9}, 50, true), 9);
-  EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 3)}));
-  EXPECT_EQ(AdvanceUntil(30, {3, 9}, 50, true), 30);
-  EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 3), Lsn(2, 9)}));
+TEST_F(PinningTest, RequestPinsTheSnapshotsInTheOlderHalfOfTheHeldPeriod) {
+  EXPECT_EQ(AdvanceUntil(20, {3, 4, 9, 15}, 40, false), 3);
+  EXPECT_EQ(AdvanceUntil(22, {3, 4, 9, 15}, 50, true), 15);
+  EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 3), Lsn(2, 4), Lsn(2, 9)}));
+  EXPECT_EQ(AdvanceUntil(30, {3, 9, 15}, 50, true), 30);
+  EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 3), Lsn(2, 9), Lsn(2, 15)}));
   AdvanceUntil(31, {9}, 0, false);
   EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 9)}));
 }
@@ -79,6 +79,12 @@ TEST_F(PinningTest, MemoryPressurePinsUntilTheMaximumAge) {
   EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 3)}));
   EXPECT_EQ(AdvanceUntil(3610, {3}, 0, false), 3610);
   EXPECT_TRUE(read_point_.ListPinnedSnapshots().empty());
+}
+
+TEST_F(PinningTest, ExpiredSnapshotsNeitherHoldTheReadPointNorPreventPinning) {
+  EXPECT_EQ(AdvanceUntil(3700, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18}, 0, false), 3700);
+  EXPECT_EQ(AdvanceUntil(3710, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 3701}, 50, true), 3710);
+  EXPECT_EQ(read_point_.ListPinnedSnapshots(), PinnedSnapshots({Lsn(2, 3701)}));
 }
 
 TEST_F(PinningTest, SnapshotsBeyondTheListHoldTheReadPoint) {
