@@ -409,9 +409,10 @@ void ClusterState::RecordReply(const std::string& name, pb::NodeStatus status, T
   ClearFailuresIfStable(node, now);
 
   // A node that lacks disk space has rules of its own.
-  const bool is_stuck = !has_progress && node.IsServing() && !node.LacksLearnerSpace() &&
-                        std::ranges::any_of(node.status.copies(),
-                                            [&](const pb::CopyStatus& copy) { return IsCopyBehindSite(node, copy); });
+  const bool is_stuck = node.IsServing() && !node.LacksLearnerSpace() &&
+                        std::ranges::any_of(node.status.copies(), [&](const pb::CopyStatus& copy) {
+                          return (!has_progress && IsCopyBehindSite(node, copy)) || IsCopyDelayingVdl(node, copy);
+                        });
   RecordDelivery(node, DeliveryHistory::Payload::kGossip, is_stuck, now);
 }
 
@@ -431,6 +432,21 @@ bool ClusterState::IsCopyBehindSite(const Node& node, const pb::CopyStatus& stat
                         !lag_tracker_.IsLagging(*other, peer.status_request_time);
   }
   return is_full_voter && has_current_peer;
+}
+
+bool ClusterState::IsCopyDelayingVdl(const Node& node, const pb::CopyStatus& status) const {
+  const Lsn received_lsn = lag_tracker_.GetReceivedLsn(status, node.status_request_time);
+  if (Lsn::FromValue(status.scl()) >= received_lsn || !UsesLogSegment() || status.segment() >= segments_.size() ||
+      !HasKnownScl(status.state())) {
+    return false;
+  }
+  const Segment& segment = segments_[status.segment()];
+  const std::optional<size_t> index = segment.rule.FindMember(status.copy_id());
+  const MemberSet full_voters = segment.rule.GetVoters() & segment.rule.GetFullCopies();
+  if (!index || (full_voters & GetMemberBit(*index)) == 0) return false;
+  const SegmentHealth health(*this, segment);
+  const MemberSet reached = health.SelectReached(received_lsn);
+  return (reached & full_voters & health.SelectSite(node.record.site())) != 0 && !segment.rule.IsWriteQuorum(reached);
 }
 
 void ClusterState::RecordNodeFailure(Node& node, Liveness liveness, TimePoint now) {

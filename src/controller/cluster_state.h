@@ -228,6 +228,9 @@ class ClusterState {
   [[nodiscard]] bool HasOnlyIntactVoters(const Node& node) const;
   // True if `status` is of a full voter on `node` that must catch up, and another full voter of its site has done so.
   [[nodiscard]] bool IsCopyBehindSite(const Node& node, const pb::CopyStatus& status) const;
+  // True if `status` is of a full voter on `node` that lacks redo which the other one of its site has, and for which
+  // VDL waits. With the log segment, commits continue meanwhile, so that copy may never catch up although it advances.
+  [[nodiscard]] bool IsCopyDelayingVdl(const Node& node, const pb::CopyStatus& status) const;
   void ClearFailuresIfStable(Node& node, TimePoint now);
   void UpdateSiteLiveness(const std::string& name, TimePoint now);
 

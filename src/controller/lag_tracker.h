@@ -25,6 +25,8 @@ class LagTracker {
   }
   // The last such record, or Lsn().
   [[nodiscard]] Lsn GetExpectedLsn(const pb::CopyStatus& status, TimePoint request_time) const;
+  // The highest SCL, durable or not, that a copy of the segment had reported a second or more before `request_time`.
+  [[nodiscard]] Lsn GetReceivedLsn(const pb::CopyStatus& status, TimePoint request_time) const;
   // True if `status` lacks a durable record, and IsLagging has no sample of every node to judge it by.
   [[nodiscard]] bool IsLagUnknown(const pb::CopyStatus& status, TimePoint request_time) const;
 
@@ -33,6 +35,8 @@ class LagTracker {
     TimePoint time = TimePoint::min();
     // For the log segment and then each other, the highest CopyStatus.durable_scl that had been reported by `time`.
     std::vector<Lsn> durable_lsns;
+    // The same for CopyStatus.scl of ready copies.
+    std::vector<Lsn> received_lsns;
     // False for the first sample, which holds only one node's reply.
     bool is_complete = false;
   };
@@ -41,6 +45,7 @@ class LagTracker {
   [[nodiscard]] const Sample* FindSample(TimePoint request_time) const;
 
   std::vector<Lsn> durable_lsns_;
+  std::vector<Lsn> received_lsns_;
   // Newest first.
   std::array<Sample, 4> samples_;
 };

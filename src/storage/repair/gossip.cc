@@ -481,6 +481,12 @@ void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {
 std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
   // A peer that offers its log and then times out must not rule out a transfer from the others.
   std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
+  // A peer that is itself behind may be too slow to supply chunks as fast as they arrive, although no request times
+  // out.
+  const Lsn required_lsn =
+      std::min(GetHighestScl(peers), copy.chain.GetHoleEnd().value_or(copy.state.IsFilling() ? Lsn::GetMax() : Lsn()));
+  std::ranges::stable_partition(responsive_peers,
+                                [&](const PeerCopy& source) { return source.GetScl() >= required_lsn; });
   std::ranges::stable_partition(responsive_peers, [](const PeerCopy& source) { return !source.peer->IsSlow(); });
   const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
   const auto has_next_delta = [&](const PeerCopy& peer) {

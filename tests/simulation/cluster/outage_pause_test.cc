@@ -105,6 +105,31 @@ class OutagePauseTest : public testing::TestWithParam<uint64_t> {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OutagePauseTest, testing::Range<uint64_t>(0, 4));
 
+// The node answers and advances, but logs redo more slowly than it arrives.
+TEST_P(OutagePauseTest, NodeThatDelaysVdlInAnOutageIsReplaced) {
+  RunTest([&] {
+    Machine& slow_node = *scenario_.ListVoterNodes("b").at(GetParam() % 2);
+    SetSiteCutOff("c", true);
+    slow_node.GetDisk().GetOptions().access_latency = {150ms, 200ms};
+    Environment& environment = scenario_.GetSimulator().GetTestMachine().GetEnvironment();
+    const auto is_replaced = [&] { return std::ranges::count(scenario_.ListVoterNodes("b"), &slow_node) == 0; };
+    for (const TimePoint deadline = GetTime() + 30s; GetTime() < deadline && !is_replaced(); Sleep(2 * kCommitPeriod)) {
+      RedoTransaction transaction;
+      for (PageIndex page = 2; page < 8; ++page) {
+        std::string contents(4000, 0);
+        for (char& byte : contents) byte = static_cast<char>(environment.DrawRandom());
+        PageEngine::AddPage({0, page}, contents, transaction);
+      }
+      ASSERT_EQ(engines_.front().Commit(transaction, 5s), absl::OkStatus());
+    }
+    EXPECT_TRUE(is_replaced());
+    // Once by each controller that is not cut off.
+    EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("controller.delivery_fault"), 2);
+    EXPECT_EQ(scenario_.GetSimulator().GetProbeCount("controller.crash_loop"), 0);
+    ExpectPauseBelow(1s);
+  });
+}
+
 TEST_P(OutagePauseTest, ContinuousStallsPauseNoCommitFromBeforeAnOutageUntilAfterIt) {
   RunTest([&] {
     Machine* stalled_node = &SelectDataNode("b");
