@@ -12,8 +12,9 @@ voters has lacked redo that the other one of its site had a second earlier, and 
 of a silent node. This guides planning only: the copy votes until the membership change has completed. The controller's log names the node.
 The refusal and `hexad status` still do not.
 
-The simulator then showed a second cause: the learner could fetch its chunks from the slow node, and never catch up. A copy now asks the peers first
-that have reached the end of its hole, or for a new copy without one the highest SCL.
+The simulator then showed a second cause. The learner's page transfer ended at the lowest page base, which was the slow node's, and only that node still
+had the chunks above it. Asking the peers with the highest SCL first therefore did not help. A copy now leaves a voter that is being replaced as failed
+out of a transfer that has two other sources, unless a transfer has failed, and asks it last for redo.
 
 **Test.** `OutagePauseTest.NodeThatDelaysVdlInAnOutageIsReplaced`, in the simulator. The script that found it needs cgroup v1 and three minutes.
 

@@ -116,6 +116,11 @@ void MembershipFollower::InstallView(const metadata::NodeView& view, bool are_ne
     copy->state.AssignRole(is_learner);
     copy->membership_epoch = membership.epoch();
     copy->rule = std::move(rule);
+    copy->failed_voter_ids.clear();
+    for (const pb::Replacement& replacement : membership.replacements()) {
+      if (replacement.priority() >= pb::Replacement::REPLACE_FAILED)
+        copy->failed_voter_ids.push_back(replacement.copy_id());
+    }
   }
   for (const CopyPointer& copy : store_.ListCopies()) {
     if (!segments.contains(copy->segment)) store_.RemoveCopy(copy->segment);

@@ -118,6 +118,8 @@ struct SegmentCopy {
   const bool is_log_only;
   uint32_t membership_epoch = 0;
   QuorumRule rule;
+  // The voters that the controller is replacing as failed. One that still answers is the last choice of a source.
+  std::vector<uint64_t> failed_voter_ids;
   CopyState state;
 
   ChunkChain chain;

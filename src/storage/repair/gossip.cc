@@ -89,6 +89,11 @@ bool HasReachedRoundTarget(const SegmentCopy& copy) {
   return !IsIncomplete(copy) && copy.chain.GetTail() >= copy.gossip.GetRequiredLsn();
 }
 
+// Such a peer may be too slow for the load, although none of its requests times out.
+bool IsBeingReplaced(const SegmentCopy& copy, const PeerCopy& peer) {
+  return std::ranges::count(copy.failed_voter_ids, peer.description.status().copy_id()) > 0;
+}
+
 // The peers whose pages would extend the copy's chain.
 std::vector<PeerCopy> SelectPageSources(const SegmentCopy& copy, const QuorumRule& rule,
                                         std::span<const PeerCopy> peers) {
@@ -100,6 +105,11 @@ std::vector<PeerCopy> SelectPageSources(const SegmentCopy& copy, const QuorumRul
   // A source that is itself behind the others' logs would make a second transfer certain.
   const Lsn highest_base = std::ranges::max(sources, {}, &PeerCopy::GetBase).GetBase();
   std::erase_if(sources, [&](const PeerCopy& source) { return source.GetScl() < highest_base; });
+  // The transfer ends at the lowest base, and only its source may still have the redo above that.
+  const auto is_being_replaced = [&](const PeerCopy& source) { return IsBeingReplaced(copy, source); };
+  if (!copy.unfinished_transfer && std::ssize(sources) - std::ranges::count_if(sources, is_being_replaced) > 1) {
+    std::erase_if(sources, is_being_replaced);
+  }
   return sources;
 }
 
@@ -481,12 +491,8 @@ void Gossip::RaiseLogOnlyBase(SegmentCopy& copy, ChainPoint base) {
 std::vector<PeerCopy> Gossip::CatchUp(SegmentCopy& copy, const QuorumRule& rule, std::span<const PeerCopy> peers) {
   // A peer that offers its log and then times out must not rule out a transfer from the others.
   std::vector<PeerCopy> responsive_peers(peers.begin(), peers.end());
-  // A peer that is itself behind may be too slow to supply chunks as fast as they arrive, although no request times
-  // out.
-  const Lsn required_lsn =
-      std::min(GetHighestScl(peers), copy.chain.GetHoleEnd().value_or(copy.state.IsFilling() ? Lsn::GetMax() : Lsn()));
   std::ranges::stable_partition(responsive_peers,
-                                [&](const PeerCopy& source) { return source.GetScl() >= required_lsn; });
+                                [&](const PeerCopy& source) { return !IsBeingReplaced(copy, source); });
   std::ranges::stable_partition(responsive_peers, [](const PeerCopy& source) { return !source.peer->IsSlow(); });
   const auto has_next_chunk = [&](const PeerCopy& peer) { return peer.HasChunkAfter(copy.chain.GetTail()); };
   const auto has_next_delta = [&](const PeerCopy& peer) {
