@@ -1,5 +1,11 @@
 // `hexad node check-disk`: the offline check and the salvage of a storage node's data directory.
+#include <grp.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
 #include <memory>
+#include <system_error>
 
 #include "cli/commands.h"
 #include "config/process_directory.h"
@@ -38,6 +44,18 @@ void CheckOrSalvageDisk(Environment& environment, const ProcessConfig& node, boo
   }
 }
 
+// The node could not open a file that root has created in `directory`.
+void SwitchToOwner(const Path& directory) {
+  if (geteuid() != 0) return;
+  struct stat attributes = {};
+  if (stat(directory.c_str(), &attributes) != 0 ||
+      (attributes.st_uid != 0 &&
+       (setgroups(0, nullptr) != 0 || setgid(attributes.st_gid) != 0 || setuid(attributes.st_uid) != 0))) {
+    throw CommandError("cannot switch to the owner of {}: {}", directory.string(),
+                       std::generic_category().message(errno));
+  }
+}
+
 void RunCheckDisk(const CheckDiskOptions& options) {
   const ProcessDirectory directory{std::filesystem::absolute(options.directory)};
   const Path file = directory.GetConfigFile();
@@ -48,6 +66,7 @@ void RunCheckDisk(const CheckDiskOptions& options) {
   if (!std::filesystem::is_directory(data_directory)) {
     throw CommandError("--dir: the data directory {} does not exist", data_directory.string());
   }
+  SwitchToOwner(data_directory);
   const absl::StatusOr<SystemEnvironment*> environment = CreateSystemEnvironment({.data_directory = data_directory});
   ThrowIfError(environment.status(), fmt::format("open the data directory of {}, which must be stopped", node.name));
   (*environment)->RunFiber([&] { CheckOrSalvageDisk(**environment, node, options.accepts_data_loss); });

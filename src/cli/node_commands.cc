@@ -96,6 +96,19 @@ void FinishNodeAddition(const ClusterDirectory& cluster, ClusterClient& client, 
                          : "Note: " + problem);
 }
 
+bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
+  return (options.host.empty() || options.host == node.host) && options.port.value_or(node.port) == node.port &&
+         options.metrics_port.value_or(node.metrics_port) == node.metrics_port &&
+         (options.directory.empty() || Path(options.directory).lexically_normal() == node.data_directory);
+}
+
+// Repeats the steps of an interrupted AddNode that follow the edit of the cluster file.
+void ResumeNodeAddition(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name) {
+  cluster.CheckAuthorityKey();
+  CheckLayout(cluster, client);
+  FinishNodeAddition(cluster.EditAndInitialize(), client, name);
+}
+
 ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client, const std::string& name,
                          const std::string& site, const NodeOptions& options) {
   cluster.CheckAuthorityKey();
@@ -105,6 +118,16 @@ ClusterDirectory AddNode(const ClusterDirectory& cluster, ClusterClient& client,
   });
   FinishNodeAddition(extended_cluster, client, name);
   return extended_cluster;
+}
+
+void AddOrResumeNode(const ClusterDirectory& cluster, ClusterClient& client, const NodeOptions& options) {
+  const ProcessConfig* node = cluster.GetConfig().FindProcess(options.name);
+  if (node != nullptr && node->kind == ProcessKind::kStorage && node->site == options.site &&
+      node->storage.is_log_node == (options.role == "log") && MatchesOptions(*node, options) &&
+      client.ListRunningStorageNodes({node}).empty()) {
+    return ResumeNodeAddition(cluster, client, options.name);
+  }
+  AddNode(cluster, client, options.name, options.site, options);
 }
 
 // Empty if the node's site has enough other nodes to take its copies.
@@ -196,12 +219,6 @@ void RemoveNode(const ClusterDirectory& cluster, ClusterClient& client, const Pr
              cluster.GetConfig().is_local ? "" : ". Stop its process and disable its unit.");
 }
 
-bool MatchesOptions(const ProcessConfig& node, const NodeOptions& options) {
-  return (options.host.empty() || options.host == node.host) && options.port.value_or(node.port) == node.port &&
-         options.metrics_port.value_or(node.metrics_port) == node.metrics_port &&
-         (options.directory.empty() || Path(options.directory).lexically_normal() == node.data_directory);
-}
-
 void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, NodeOptions options) {
   const ProcessConfig& old_node = cluster.GetConfig().GetProcess(ProcessKind::kStorage, options.name);
   if (old_node.storage.is_log_node) options.role = "log";
@@ -223,11 +240,8 @@ void ReplaceNode(const ClusterDirectory& cluster, ClusterClient& client, NodeOpt
         "first",
         new_node.name);
   }
-  if (is_resumed && client.ListRunningStorageNodes({&new_node}).empty()) {
-    cluster.CheckAuthorityKey();
-    CheckLayout(cluster, client);
-    FinishNodeAddition(cluster.EditAndInitialize(), client, new_node.name);
-  }
+  if (is_resumed && client.ListRunningStorageNodes({&new_node}).empty())
+    ResumeNodeAddition(cluster, client, new_node.name);
   WaitForController(client, /*include_segments=*/false, [&new_node](const pb::ClusterStatus& status) {
     const Node* state = FindNode(status, new_node.name);
     return state != nullptr && state->state() == "up" ? "" : fmt::format("waiting for {} to start", new_node.name);
@@ -296,7 +310,7 @@ void AddNodeSubcommands(CLI::App& group, const std::shared_ptr<NodeOptions>& opt
   };
   CLI::App& add = AddClientCommand(group, "add", "Add a node to the cluster file; copies move to it once it runs",
                                    [options](const ClusterDirectory& cluster, ClusterClient& client) {
-                                     AddNode(cluster, client, options->name, options->site, *options);
+                                     AddOrResumeNode(cluster, client, *options);
                                    });
   CLI::App& drain = AddClientCommand(
       group, "drain", "Move every copy off a node", [=](const ClusterDirectory& cluster, ClusterClient& client) {

@@ -111,6 +111,20 @@ void ClearFormerHostRefusals(const ClusterConfig& config, pb::ClusterStatus& clu
   }
 }
 
+std::string DescribeHostMismatch(const ClusterConfig& config, const pb::ClusterStatus& cluster) {
+  for (const pb::ClusterStatus::Node& node : cluster.nodes()) {
+    const ProcessConfig* process = config.FindProcess(node.name());
+    if (process == nullptr || node.state() != "up") continue;
+    std::string host = node.address().substr(0, node.address().rfind(':'));
+    if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+    if (!IsSameHost(host, process->host)) {
+      return fmt::format("{} runs on {}, but the cluster file has the host {}; stop it, and start it there",
+                         node.name(), host, process->host);
+    }
+  }
+  return "";
+}
+
 void FetchUnlistedEtcdVoters(ClusterClient& client, StatusReport& report) {
   const auto peers = client.GetEtcd().ListMembers(GetTime() + kMemberRequestTimeout);
   if (!peers.ok()) return;
@@ -195,6 +209,7 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   }
   if (!cluster || cluster->controller() != cluster->active_controller()) return "no active controller replies";
   if (!cluster->unknown_reason().empty()) return cluster->unknown_reason();
+  if (!host_mismatch.empty()) return host_mismatch;
   for (const pb::ClusterStatus::Node& node : cluster->nodes()) {
     if (node.state() != "up") return fmt::format("the state of {} is {}", node.name(), node.state());
     if (node.invalid_page_count() > 0) {
@@ -243,6 +258,7 @@ StatusReport FetchStatusReport(ClusterClient& client, bool include_segments) {
     report.surveyed_storage = SurveyStorageNodes(client, report.is_growth_requested);
   }
   if (report.cluster) ClearFormerHostRefusals(client.GetConfig(), *report.cluster);
+  if (report.cluster) report.host_mismatch = DescribeHostMismatch(client.GetConfig(), *report.cluster);
   if (report.surveyed_storage) ClearFormerHostRefusals(client.GetConfig(), *report.surveyed_storage);
   return report;
 }

@@ -56,6 +56,8 @@ struct StatusReport {
   std::set<std::string> running_etcd_members;
   // The names, or else the peer URLs, of the voters that the cluster file lacks.
   std::vector<std::string> unlisted_etcd_voters;
+  // Names a storage node that is up on another host than the cluster file's, if there is one.
+  std::string host_mismatch;
   // What etcd's members wait for, with the command that ends the wait and its risk. Empty unless they hold back.
   std::string etcd_wait;
   // The command's own survey of the nodes, if no controller knows their state.

@@ -1,5 +1,4 @@
 """`hexad status --wait` passes although a site's storage nodes still run on their former hosts."""
-# xfail: known issue
 import os
 import shutil
 import subprocess
