@@ -116,7 +116,7 @@ absl::Status DirectoryStore::RevalidateParents(const std::string& name) const {
   for (size_t end = name.find('/'); end != std::string::npos; end = name.find('/', end + 1)) {
     const std::string path = GetPath(name.substr(0, end));
     if (struct statx attributes{}; FetchAttributes(path, attributes)) continue;
-    const absl::Status status = MakeFileError(errno, "open the directory", path);
+    absl::Status status = MakeFileError(errno, "open the directory", path);
     // The target of a symbolic link is missing, for example with its mount.
     if (std::error_code error; std::filesystem::is_symlink(path, error))
       return absl::UnavailableError(status.message());

@@ -104,7 +104,7 @@ absl::Status S3Store::DeleteObject(const std::string& name) {
   const bool is_absent = response.status == 404 && response.GetErrorCode() == "NoSuchKey";
   if (response.status / 100 != 2 && !is_absent) return client_.MakeResponseError(request, response);
   if (!response.is_delete_marker) return absl::OkStatus();
-  const absl::Status status = DeleteVersions(request.key);
+  absl::Status status = DeleteVersions(request.key);
   if (!absl::IsPermissionDenied(status) && !absl::IsFailedPrecondition(status)) return status;
   std::call_once(version_warning_flag_, [&] {
     spdlog::warn("the bucket keeps the versions of expired objects, so only a lifecycle rule frees their space: {}",
