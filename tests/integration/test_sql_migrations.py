@@ -19,7 +19,7 @@ from database_checks import RESET_SCHEMA, check_database
 from execution_paths import STATEMENT_PATHS, PathClient, is_schema_change
 from harness import DEFAULT_TIMEOUT_S
 from interaction_generator import Effect, InteractionGenerator, TableStatement
-from sql_client import create_reference_database
+from sql_client import SqlClient, create_reference_database
 
 FIRST_SEED, SEED_COUNT = map(int, os.environ.get("HEXAD_MIGRATION_SEEDS", "1:12").split(":"))
 STEP_COUNT = 200
@@ -67,6 +67,8 @@ class Transaction:
     has_written: bool = False
     has_updated_own_row: bool = False
     has_changed_schema: bool = False
+    # PostgreSQL has followed a row to its new primary key, and keeps its lock.
+    may_hold_moved_row: bool = False
     effects: Effect = Effect.NONE
     # Of the transactions that have committed after the snapshot.
     concurrent_effects: Effect = Effect.NONE
@@ -76,14 +78,18 @@ class Transaction:
         """PostgreSQL then checks the row's unchanged references again. A removed key's action may update it too."""
         return self.has_written and (" SET " in statement.marked_text or Effect.REMOVES_KEY in statement.effects)
 
+    def may_repeat_check(self, statement):
+        return self.has_updated_own_row if statement is CHECK_DEFERRED_KEYS else self.may_update_own_row(statement)
+
     def record_statement(self, statement):
         self.effects |= statement.effects
         self.has_updated_own_row |= self.may_update_own_row(statement)
         self.has_written |= statement.has_row_dependent_error
         self.has_changed_schema |= is_schema_change(statement)
+        self.may_hold_moved_row |= not self.is_repeatable_read and Effect.CHANGES_KEY in self.concurrent_effects
 
 
-def find_permitted_difference(transaction, statement, actual, expected):
+def find_permitted_difference(transaction, statement, actual, expected, may_have_orphans):
     """Returns the name of the documented difference that explains the outcomes, or None."""
     concurrent_effects = transaction.concurrent_effects
     if statement.has_row_dependent_error and all((outcome.sql_state or "").startswith(("21", "23", "40001"))
@@ -91,13 +97,18 @@ def find_permitted_difference(transaction, statement, actual, expected):
         return "several errors"
     if expected.sql_state == "55006" and "pending trigger events" in expected.message:
         return "schema change with pending checks"
+    if expected.sql_state == "23505" and "pg_class_relname_nsp_index" in expected.message:
+        return "index builds block each other"
+    is_missing_parent = expected.sql_state == "23503" and expected.message.startswith("insert or update")
+    if is_missing_parent and may_have_orphans and transaction.may_repeat_check(statement):
+        return "repeated check of an unvalidated reference"
     if not transaction.is_repeatable_read:
         is_permitted = actual.sql_state == "40001" and Effect.CHANGES_KEY in concurrent_effects
         return "changed primary key" if is_permitted else None
-    if Effect.READS_CATALOG in statement.effects and transaction.has_changed_schema \
-            and transaction.has_concurrent_commit and actual.sql_state is None:
-        return "listing of the latest schema"
     if actual.sql_state == "40001":
+        if Effect.READS_CATALOG in statement.effects and transaction.has_changed_schema \
+                and transaction.has_concurrent_commit:
+            return "listing of conflicting schema changes"
         if Effect.REWRITES_TABLE in concurrent_effects:
             return "rewritten table"
         if is_schema_change(statement) and transaction.has_concurrent_commit:
@@ -107,7 +118,6 @@ def find_permitted_difference(transaction, statement, actual, expected):
         if Effect.REMOVES_KEY in concurrent_effects and Effect.ADDS_KEY in statement.effects:
             return "reused key"
     is_failed_check = expected.sql_state == "40001" and "FOR KEY SHARE" in expected.error_context
-    is_missing_parent = expected.sql_state == "23503" and expected.message.startswith("insert or update")
     if is_failed_check or is_missing_parent and concurrent_effects & (Effect.ADDS_KEY | Effect.REWRITES_TABLE):
         return "foreign key check on the latest rows"
     return None
@@ -119,6 +129,7 @@ class Schedule:
         self.generator = InteractionGenerator(seed)
         self.random = self.generator.random
         self.transactions = {}
+        self.may_have_orphans = False
         self.counts = collections.Counter()
 
     def run_steps(self):
@@ -187,13 +198,10 @@ class Schedule:
                 transaction.has_concurrent_commit = True
 
     def may_omit_wait(self, index, statement, blocker):
-        """Whether docs/schema.md lists a lock on the referenced table or row that only PostgreSQL takes."""
-        transaction = self.transactions[index]
-        if Effect.DROPS_FOREIGN_KEY in statement.effects | self.transactions[blocker].effects:
-            return True
-        if statement is CHECK_DEFERRED_KEYS and transaction.has_updated_own_row:
-            return True
-        return transaction.may_update_own_row(statement) or self.transactions[blocker].has_updated_own_row
+        """Whether the manual lists a lock that only PostgreSQL takes."""
+        holder = self.transactions[blocker]
+        return Effect.DROPS_FOREIGN_KEY in statement.effects | holder.effects or holder.may_hold_moved_row \
+            or holder.has_updated_own_row or self.transactions[index].may_repeat_check(statement)
 
     def resolve_waits(self, index, statement):
         """Ends the blockers of the running statement, until it has finished on both servers."""
@@ -228,7 +236,7 @@ class Schedule:
                 rows.sort(key=repr)
         print(f"    {expected.sql_state or expected.results}")
         if actual != expected:
-            difference = find_permitted_difference(transaction, statement, actual, expected)
+            difference = find_permitted_difference(transaction, statement, actual, expected, self.may_have_orphans)
             assert difference, f"{statement.get_text()}\nHexad: {actual}\nPostgreSQL: {expected}"
             self.counts[difference] += 1
         if actual.sql_state or expected.sql_state:
@@ -239,6 +247,7 @@ class Schedule:
             return False
         self.counts["success"] += 1
         transaction.record_statement(statement)
+        self.may_have_orphans |= Effect.DROPS_FOREIGN_KEY in statement.effects and "NOT VALID" in statement.marked_text
         return True
 
 
@@ -252,3 +261,12 @@ def test_schedule_with_migrations_matches_postgres(cluster, postgres, seed):
     print(dict(schedule.counts))
     assert schedule.counts["success"] > STEP_COUNT / 4
     check_database(cluster.dsn, reference_dsn)
+
+
+def test_listing_follows_the_snapshot_after_a_rolled_back_schema_change(cluster):
+    with SqlClient(cluster.dsn) as reader, SqlClient(cluster.dsn) as migrator:
+        migrator.execute_checked(RESET_SCHEMA)
+        reader.execute_checked("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        migrator.execute_checked("CREATE TABLE concurrent (id int)")
+        reader.execute_checked("SAVEPOINT step; CREATE TABLE undone (id int); ROLLBACK TO step")
+        assert reader.execute_checked("SELECT tablename FROM pg_tables WHERE schemaname = 'public'") == []
