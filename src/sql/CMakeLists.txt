@@ -91,6 +91,7 @@ hexad_add_library(sql
     functions/interval_functions.cc
     functions/json_constructor_functions.cc
     functions/json_functions.cc
+    functions/legacy_regex.cc
     functions/math_functions.cc
     functions/overloads.cc
     functions/pattern_functions.cc

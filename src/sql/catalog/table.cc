@@ -5,7 +5,7 @@
 
 #include "sql/catalog.pb.h"
 #include "sql/catalog/names.h"
-#include "sql/functions/registry.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/parser/syntax.h"
 #include "sql/row_codec.h"
 
@@ -14,6 +14,9 @@ namespace {
 
 // A prime, because unique ids are reserved in blocks of a power of two. It keeps OIDs positive as 32-bit integers.
 constexpr uint32_t kOidCount = 536'870'909;
+
+// The stored `detail` of a call that takes a regular expression, unless it keeps the rules of legacy_regex.h.
+constexpr int32_t kHasPostgresRegexRules = 1;
 
 using StoredExpression = google::protobuf::RepeatedPtrField<stored::ExpressionNode>;
 
@@ -28,6 +31,7 @@ void EncodeExpression(const Expression& expression, StoredExpression& nodes) {
   }
   if (expression.kind == ExpressionKind::kFunction) {
     node.set_function_name(std::string(GetFunction(expression.detail).name));
+    if (FindLegacyRegexFunction(expression.detail)) node.set_detail(kHasPostgresRegexRules);
   } else {
     node.set_detail(expression.detail);
   }
@@ -48,6 +52,9 @@ Expression DecodeSubtree(const StoredExpression& nodes, int& node_index) {
   }
   if (expression.kind == ExpressionKind::kFunction) {
     expression.detail = FindBoundFunction(node.function_name(), expression.operands);
+    const std::optional<int32_t> legacy_function = FindLegacyRegexFunction(expression.detail);
+    if (legacy_function && node.detail() != kHasPostgresRegexRules && MayDependOnRegexRules(expression))
+      expression.detail = *legacy_function;
   }
   return expression;
 }

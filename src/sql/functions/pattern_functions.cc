@@ -5,6 +5,7 @@
 
 #include "absl/strings/ascii.h"
 #include "sql/functions/characters.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/functions/regex_groups.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/syntax.h"
@@ -104,6 +105,19 @@ class Regex {
  public:
   Regex(std::string_view pattern, RegexOptions options) : Regex(ParseRegex(pattern, options), options.needs_extent) {}
 
+  // With the rules of legacy_regex.h. `translated_pattern` is a result of TranslateLegacyRegex.
+  Regex(const std::string& translated_pattern, const RE2::Options& settings)
+      : matcher_(translated_pattern, settings), is_legacy_(true), group_count_(matcher_.NumberOfCapturingGroups()) {
+    CheckMatcher();
+  }
+
+  static std::shared_ptr<const Regex> CompileLegacyPattern(std::string_view pattern, RegexOptions options) {
+    RE2::Options settings = MakeSettings();
+    settings.set_dot_nl(true);
+    settings.set_case_sensitive(!options.ignores_case);
+    return std::make_shared<const Regex>(TranslateLegacyRegex(pattern, options), settings);
+  }
+
   [[nodiscard]] size_t GetGroupCount() const { return group_count_; }
 
   [[nodiscard]] bool HasMatch(std::string_view text, ExecutionContext& context) const {
@@ -118,7 +132,7 @@ class Regex {
       CountSearchSteps(text.substr(offset), context);
       if (!matcher_.Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1)) return std::nullopt;
       offset = match.data() - text.data();
-      if (offset == text.size() || IsCharacterStart(text[offset])) return std::string_view(match);
+      if (is_legacy_ || offset == text.size() || IsCharacterStart(text[offset])) return std::string_view(match);
     }
   }
 
@@ -126,6 +140,16 @@ class Regex {
   void FindGroups(std::string_view text, std::span<std::string_view> groups, ExecutionContext& context) const {
     if (groups.size() == 1) return;
     StepCounter steps(context);
+    if (is_legacy_) {
+      constexpr size_t kFreeGroupCount = 10;
+      steps.AddSteps(groups[0].size() * matcher_.ProgramSize() * groups.size() / kFreeGroupCount);
+      const size_t start = groups[0].data() - text.data();
+      std::vector<re2::StringPiece> parts(groups.size());
+      matcher_.Match(text, start, text.size(), RE2::UNANCHORED, parts.data(), static_cast<int>(parts.size()));
+      std::ranges::transform(parts, groups.begin(),
+                             [](re2::StringPiece part) { return std::string_view(part.data(), part.size()); });
+      return;
+    }
     group_finder_->FindGroups(text, groups, [&steps](size_t step_count) { steps.AddSteps(step_count); });
   }
 
@@ -134,10 +158,14 @@ class Regex {
       : matcher_(FormatForRe2(syntax.root), MakeSettings()),
         can_split_characters_(matcher_.pattern().find("\\B") != std::string::npos),
         group_count_(syntax.group_count) {
+    CheckMatcher();
+    if (needs_groups && group_count_ > 0) group_finder_.emplace(std::move(syntax.root));
+  }
+
+  void CheckMatcher() const {
     if (!matcher_.ok()) {
       throw Error(kInvalidRegularExpression, "invalid regular expression: {}", TruncateText(matcher_.error(), 200));
     }
-    if (needs_groups && group_count_ > 0) group_finder_.emplace(std::move(syntax.root));
   }
 
   static RE2::Options MakeSettings() {
@@ -154,7 +182,8 @@ class Regex {
 
   RE2 matcher_;
   // For RE2 there is no word boundary between two bytes of one character, so it finds an empty match there.
-  bool can_split_characters_;
+  bool can_split_characters_ = false;
+  bool is_legacy_ = false;
   size_t group_count_;
   std::optional<RegexGroupFinder> group_finder_;
 };
@@ -164,17 +193,21 @@ std::shared_ptr<const Regex> CompileRegex(const Arguments& arguments, RegexOptio
   struct Entry {
     std::string pattern;
     RegexOptions options;
+    bool is_legacy;
     std::shared_ptr<const Regex> regex;
   };
   constexpr size_t kCachedRegexCount = 8;
   thread_local std::array<Entry, kCachedRegexCount> cache;
   thread_local size_t compilation_count = 0;
   const std::string& pattern = arguments.GetText(1);
+  const bool is_legacy = IsLegacyRegexFunction(arguments.call.detail);
   for (const Entry& entry : cache) {
-    if (entry.regex != nullptr && entry.options == options && entry.pattern == pattern) return entry.regex;
+    if (entry.regex != nullptr && entry.options == options && entry.is_legacy == is_legacy && entry.pattern == pattern)
+      return entry.regex;
   }
-  auto regex = std::make_shared<const Regex>(pattern, options);
-  cache[compilation_count++ % kCachedRegexCount] = {pattern, options, regex};
+  auto regex =
+      is_legacy ? Regex::CompileLegacyPattern(pattern, options) : std::make_shared<const Regex>(pattern, options);
+  cache[compilation_count++ % kCachedRegexCount] = {pattern, options, is_legacy, regex};
   CheckForInterruptInExpression(arguments.context);
   return regex;
 }

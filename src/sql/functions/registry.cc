@@ -2,6 +2,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/ascii.h"
+#include "sql/functions/legacy_regex.h"
 
 namespace hexad::sql {
 namespace {
@@ -19,7 +20,9 @@ struct Registry {
     AddJsonConstructorFunctions(functions);
     AddJsonFunctions(functions);
     AddMathFunctions(functions);
+    const size_t first_pattern_index = functions.size();
     AddPatternFunctions(functions);
+    const size_t end_pattern_index = functions.size();
     AddSequenceFunctions(functions);
     AddSessionFunctions(functions);
     AddSetFunctions(functions);
@@ -29,9 +32,19 @@ struct Registry {
     for (size_t index = 0; index < functions.size(); ++index) {
       overloads[functions[index].name].push_back(static_cast<int32_t>(index));
     }
+    named_count = functions.size();
+    for (size_t index = first_pattern_index; index < end_pattern_index; ++index) {
+      // Only those that take a regular expression check their constants.
+      if (functions[index].check_constants == nullptr) continue;
+      legacy_indexes[static_cast<int32_t>(index)] = static_cast<int32_t>(functions.size());
+      functions.push_back(Function(functions[index]));
+    }
   }
 
   FunctionList functions;
+  // The later functions are the copies that legacy_regex.h describes.
+  size_t named_count = 0;
+  absl::flat_hash_map<int32_t, int32_t> legacy_indexes;
   absl::flat_hash_map<std::string_view, std::vector<int32_t>> overloads;
 };
 
@@ -52,7 +65,16 @@ bool Function::IsOperator() const { return !absl::ascii_isalpha(name.front()) &&
 
 const Function& GetFunction(int32_t index) { return GetRegistry().functions[index]; }
 
-std::span<const Function> ListFunctions() { return GetRegistry().functions; }
+std::span<const Function> ListFunctions() {
+  return std::span(GetRegistry().functions).first(GetRegistry().named_count);
+}
+
+std::optional<int32_t> FindLegacyRegexFunction(int32_t index) {
+  const auto entry = GetRegistry().legacy_indexes.find(index);
+  return entry == GetRegistry().legacy_indexes.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool IsLegacyRegexFunction(int32_t index) { return static_cast<size_t>(index) >= GetRegistry().named_count; }
 
 std::vector<ResultColumn> ListResultColumns(const Expression& expression) {
   std::vector<ResultColumn> columns;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/fiber.h"
+#include "sql/catalog.pb.h"
 #include "unit/sql/sql_fixture.h"
 
 namespace hexad::sql {
@@ -87,6 +88,71 @@ TEST(CatalogTest, RepeatableReadListsItsSnapshotWithItsOwnChanges) {
       EXPECT_EQ(
           client.Query("SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND oid >= 16384 ORDER BY 1"),
           schedule.expected);
+    });
+  }
+}
+
+// Rewrites the index expressions and checks of the empty table t as format version 3 stored them.
+void StoreWithoutRegexRules(TestServer& server) {
+  const std::unique_ptr<engine::Transaction> transaction = server.engine->CreateTransaction(1000);
+  transaction->Begin();
+  std::string bytes;
+  ASSERT_TRUE(transaction->LockAndGet(engine::kCatalogTree, "t", bytes));
+  stored::Entry entry;
+  ASSERT_TRUE(entry.ParseFromString(bytes));
+  entry.set_format_version(3);
+  for (stored::Index& index : *entry.mutable_table()->mutable_indexes())
+    index.mutable_expressions(0)->mutable_nodes(0)->clear_detail();
+  for (auto& check : *entry.mutable_table()->mutable_checks()) check.mutable_condition(0)->clear_detail();
+  transaction->Put(engine::kCatalogTree, "t", entry.SerializeAsString());
+  transaction->Commit();
+}
+
+TEST(CatalogTest, StoredRegularExpressionsKeepTheRulesOfTheirRelease) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    const std::string number = "substring(code from '^(?:INV|INV-)(.*)$')";
+    const std::string suffix = "substring(code from '([0-9]+)$')";
+    ASSERT_EQ(
+        client.Query(fmt::format(R"(CREATE TABLE t (id int PRIMARY KEY, code text CHECK (code ~ '^[\w-.]{{1,500}}$'));
+        CREATE UNIQUE INDEX by_number ON t (({})); CREATE UNIQUE INDEX ON t (({})))",
+                                 number, suffix)),
+        "CREATE INDEX");
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (1, 'INV-100')"), "2201B");
+    StoreWithoutRegexRules(server);
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (1, 'INV-1a1')"), "INSERT 0 1");
+    // This stores the entry again.
+    EXPECT_EQ(client.Query("ALTER TABLE t ADD note text"), "ALTER TABLE");
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (2, 'a b')"), "23514");
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (2, 'INV-a'), (3, 'INVa')"), "INSERT 0 2");
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (4, 'INV-a')"), "23505");
+    EXPECT_EQ(client.Query(fmt::format("SELECT id FROM t WHERE {} = 'a' ORDER BY 1", number)), "2;3");
+    EXPECT_EQ(client.Query(fmt::format("INSERT INTO t VALUES (4, 'b1') ON CONFLICT (({})) DO NOTHING", suffix)),
+              "INSERT 0 0");
+    EXPECT_EQ(client.Query(fmt::format("CREATE UNIQUE INDEX ON t (({}))", number)), "23505");
+  });
+}
+
+TEST(CatalogTest, TruncateWithPendingChecksLeavesNoOrphan) {
+  constexpr auto kTransactions = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"INSERT INTO child VALUES (2); TRUNCATE child", "COMMIT"},
+      {"DELETE FROM parent; TRUNCATE child", "COMMIT"},
+      {"INSERT INTO child VALUES (2); TRUNCATE child; INSERT INTO child VALUES (2)", "23503"},
+      {"INSERT INTO child VALUES (2); SAVEPOINT s; TRUNCATE child; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
+       "23503"},
+      {"DELETE FROM parent; SAVEPOINT s; TRUNCATE parent CASCADE; ROLLBACK TO s", "23503"},
+      {"INSERT INTO child VALUES (1); TRUNCATE parent CASCADE; INSERT INTO child VALUES (1)", "23503"},
+  });
+  for (const auto& transaction : kTransactions) {
+    SCOPED_TRACE(transaction.first);
+    RunWithServer([&](TestServer& server) {
+      TestClient client(server);
+      client.Query(
+          R"(CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent INITIALLY DEFERRED);
+          INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1))");
+      ASSERT_EQ(client.Query(fmt::format("BEGIN; {}; SELECT 1", transaction.first)), "1");
+      EXPECT_EQ(client.Query("COMMIT"), transaction.second);
+      EXPECT_EQ(client.Query("SELECT count(*) FROM child WHERE id NOT IN (SELECT id FROM parent)"), "0");
     });
   }
 }
