@@ -29,6 +29,14 @@ SELECT sum(price) FILTER (WHERE quantity > 0), count(*) FROM prices
 SELECT price, price + 1, count(*) FROM prices WHERE id IN (SELECT 1 UNION SELECT 3) GROUP BY price HAVING price > 0 OR count(*) > 5
 SELECT id, (SELECT price + n FROM generate_series(1, 1) n), rank() OVER (ORDER BY price) FROM prices WHERE id IN (SELECT 1 UNION SELECT 3)
 SELECT * FROM prices p, LATERAL (SELECT p.code || n FROM generate_series(1, 2) n) x WHERE p.id = 1
+SELECT price, n FROM prices p, LATERAL (SELECT n FROM generate_series(1, p.quantity) n) x
+SELECT price, n FROM prices p JOIN generate_series(1, p.quantity) n ON n < price
+SELECT v.id, price, n FROM (VALUES (1), (9)) v (id) LEFT JOIN prices p USING (id) LEFT JOIN LATERAL (SELECT p.quantity + v.id AS n OFFSET 0) x ON true
+SELECT a, n FROM (SELECT id, id * 2 AS a FROM ledger) p, LATERAL (SELECT max(id) + a AS n FROM ledger WHERE id < p.a) x, LATERAL (SELECT n + p.id) y
+SELECT v.id FROM (VALUES (1), (9)) v (id) LEFT JOIN prices p USING (id) WHERE price IS NULL OR price > 1
+SELECT number FROM (SELECT id, code::int AS number FROM ledger) x JOIN (VALUES (1), (3)) v (id) USING (id)
+UPDATE ledger SET quantity = 1 WHERE id = 99 AND quantity IN (SELECT 1 / quantity FROM ledger)
+SELECT id FROM ledger WHERE quantity IN (SELECT 2) AND amount + quantity IN (SELECT id FROM ledger) AND 1 IN (SELECT id FROM ledger) FOR UPDATE
 WITH shares AS (SELECT id, 10 / quantity AS share FROM ledger) SELECT share FROM shares JOIN (VALUES (1)) v (id) USING (id)
 UPDATE ledger SET amount = price * 2 FROM prices WHERE prices.id = ledger.id AND ledger.quantity > 0 RETURNING price, ledger.amount
 SELECT price FROM prices WHERE price > 0 AND id = (SELECT 1)

@@ -52,6 +52,10 @@ struct Source {
   std::string name;
   // The slots of its own query's other sources that it reads.
   std::vector<Slot> lateral_slots;
+  // Of a kQuery that has got other `slots` since a LATERAL source was bound: copies of the first of those.
+  SlotRange original_slots;
+  // It stands for IN (SELECT ...) without an index, and so is joined after the sources with which it is compared.
+  bool only_filters_rows = false;
 
   const Table* table = nullptr;
   std::optional<RowLock> lock;

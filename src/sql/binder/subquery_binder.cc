@@ -147,7 +147,8 @@ void QueryBinder::ConvertMembershipTestsToJoins(Query& query) {
     const bool is_correlated = condition->operands.size() > subquery.result.count;
     const auto is_indexed = [this](const Expression& operand) { return IsIndexedColumn(operand, GetScope()); };
     // After a lock wait, a join keeps the subquery's row that had matched, as in PostgreSQL.
-    const bool needs_join = query.locks_rows || std::ranges::any_of(condition->operands, is_indexed);
+    const bool has_index = std::ranges::any_of(condition->operands, is_indexed);
+    const bool needs_join = query.locks_rows || has_index;
     if (!subquery.is_membership_test || is_correlated || !needs_join ||
         std::ranges::any_of(condition->operands, HasSideEffects)) {
       continue;
@@ -164,7 +165,8 @@ void QueryBinder::ConvertMembershipTestsToJoins(Query& query) {
                                                    std::move(condition->operands[index]),
                                                    MakeExpression(kColumn, type, subquery.result[index])));
     }
-    Source& source = query.sources.emplace_back(Source{.kind = Source::Kind::kQuery, .slots = subquery.result});
+    Source& source = query.sources.emplace_back(
+        Source{.kind = Source::Kind::kQuery, .slots = subquery.result, .only_filters_rows = !has_index});
     source.queries.push_back(std::move(distinct_rows));
     *condition = std::move(equalities);
   }

@@ -134,6 +134,7 @@ SlotSet ListColumnSlots(const Expression& expression) {
 
 SlotSet ListSourceSlots(const Source& source) {
   SlotSet slots(source.slots);
+  slots |= SlotSet(source.original_slots);
   for (const Source& operand : source.operands) slots |= ListSourceSlots(operand);
   return slots;
 }

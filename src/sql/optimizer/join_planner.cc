@@ -95,6 +95,7 @@ class JoinPlanner {
       throw Error(sql_state::kStatementTooComplex, "a join exceeds the limit of {} tables", kMaxJoinedSources);
     }
     ReduceLeftJoins(conditions);
+    PostponeFilteringUnits(conditions);
     InferEqualities(conditions);
     std::vector<Expression> volatile_conditions;
     for (Expression& expression : conditions) {
@@ -142,6 +143,18 @@ class JoinPlanner {
       if (!unit->left_join_conditions || std::ranges::none_of(conditions, rejects_nulls)) continue;
       std::ranges::move(*std::exchange(unit->left_join_conditions, std::nullopt), std::back_inserter(conditions));
       unit->prerequisites = ListLateralSlots(*unit->source);
+    }
+  }
+
+  // As the outer side, such a unit would have a whole table stored in a hash table.
+  void PostponeFilteringUnits(std::span<const Expression> conditions) {
+    for (Unit& unit : units_) {
+      if (!unit.source->only_filters_rows) continue;
+      optimizer_.GetContext().transaction.CheckForInterrupt();
+      for (const Expression& condition : conditions) {
+        const SlotSet slots = ListColumnSlots(condition);
+        if (!(slots & unit.slots).IsEmpty()) unit.prerequisites |= slots - unit.slots;
+      }
     }
   }
 

@@ -388,6 +388,12 @@ NodePointer Optimizer::PlanSource(Source& source, const JoinRequest& request) {
   switch (source.kind) {
     case Source::Kind::kQuery: {
       NodePointer rows = PlanQuery(*source.queries[0], source.slots, request.is_repeated);
+      std::vector<SlotAssignment> copies;
+      for (size_t index = 0; index < source.original_slots.count; ++index) {
+        const Slot slot = source.slots[index];
+        copies.push_back({source.original_slots[index], MakeExpression(kColumn, {program_.slot_types[slot]}, slot)});
+      }
+      if (!copies.empty()) rows = MakeCompute(std::move(rows), std::move(copies));
       if (!source.presence_slot) return rows;
       return MakeCompute(std::move(rows), {{*source.presence_slot, MakeConstant(TypeId::kBoolean, int64_t{1})}});
     }

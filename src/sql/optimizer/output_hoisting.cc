@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/expression/coercion.h"
 #include "sql/optimizer/conditions.h"
 #include "sql/optimizer/optimizer.h"
+#include "sql/types/array.h"
 
 namespace hexad::sql {
 namespace {
@@ -17,9 +19,31 @@ bool IsPlainQuery(const Query& query) {
          query.distinct_outputs.empty() && query.order.empty() && !query.locks_rows && !query.offset && !query.limit;
 }
 
-// A subquery may read a CTE that exists only within `query`.
-bool CanHoistOutput(const Expression& output, const Query& query) {
-  return !output.operands.empty() && CanSubstitute(output) && (query.ctes.empty() || !ContainsKind(output, kSubquery));
+bool MayBeLarge(Type type) {
+  constexpr int32_t kMaxShortStringModifier = 260;
+  if (IsArray(type.id) || type.id == TypeId::kJson || type.id == TypeId::kJsonb || type.id == TypeId::kBytea)
+    return true;
+  return GetCategory(type.id) == TypeCategory::kString &&
+         (type.modifier < 0 || type.modifier > kMaxShortStringModifier);
+}
+
+// A column that is cast to a small type, as in code::int, is presumably small itself.
+bool ReadsLargeColumn(const Expression& expression) {
+  if (expression.kind == kColumn || expression.kind == kOuterColumn) return MayBeLarge(expression.type);
+  if (expression.kind == kCast && expression.operands[0].operands.empty() && !MayBeLarge(expression.type) &&
+      GetCategory(expression.type.id) != TypeCategory::kString) {
+    return false;
+  }
+  return std::ranges::any_of(expression.operands, ReadsLargeColumn);
+}
+
+// A subquery may read a CTE that exists only within `query`. A join or a window of `reader` would store the inputs of
+// the output instead of its result.
+bool CanHoistOutput(const Expression& output, const Query& query, const Query& reader) {
+  const bool may_store_rows =
+      !reader.windows.empty() || reader.sources.size() > 1 || reader.sources[0].kind == Source::Kind::kJoin;
+  return !output.operands.empty() && CanSubstitute(output) &&
+         (query.ctes.empty() || !ContainsKind(output, kSubquery)) && !(may_store_rows && ReadsLargeColumn(output));
 }
 
 // Visits the sources that are no joins. A nullable one is on a side that an outer join fills with NULLs.
@@ -43,7 +67,8 @@ void VisitJoinConditions(std::span<Source> sources, absl::FunctionRef<void(std::
 
 // Adds the outputs that the hoisted ones need to `query`. Returns the hoisted ones by their index, and in them each
 // kColumn is the index of an output.
-std::map<size_t, Expression> ExportInputs(Query& query, bool is_nullable, std::span<const TypeId> slot_types) {
+std::map<size_t, Expression> ExportInputs(Query& query, const Query& reader, bool is_nullable,
+                                          std::span<const TypeId> slot_types) {
   const auto add_output = [&query](Expression output) {
     query.columns.push_back({"", output.type});
     query.outputs.push_back(std::move(output));
@@ -55,7 +80,7 @@ std::map<size_t, Expression> ExportInputs(Query& query, bool is_nullable, std::s
   std::map<Slot, int32_t> input_indexes;
   std::map<size_t, Expression> definitions;
   for (size_t index = 0; index < output_count; ++index) {
-    if (!CanHoistOutput(query.outputs[index], query)) continue;
+    if (!CanHoistOutput(query.outputs[index], query, reader)) continue;
     Expression& definition = definitions[index] = query.outputs[index];
     ReplaceNodes(definition, [&](Expression& node) {
       if (node.kind != kColumn && node.kind != kOuterColumn) return;
@@ -87,18 +112,21 @@ void Optimizer::HoistOutputs(Query& query) {
   VisitLeafSources(query.sources, false, [&](Source& source, bool is_nullable) {
     if (source.kind != Source::Kind::kQuery) return;
     const Query& subquery = *source.queries[0];
-    const auto can_hoist = [&subquery](const Expression& output) { return CanHoistOutput(output, subquery); };
+    const auto can_hoist = [&](const Expression& output) { return CanHoistOutput(output, subquery, query); };
     const auto is_own_slot = [&source](Slot slot) { return source.slots.Contains(slot); };
-    if (!IsPlainQuery(subquery) || std::ranges::none_of(subquery.outputs, can_hoist) ||
-        std::ranges::any_of(lateral_slots, is_own_slot))
-      return;
+    if (!IsPlainQuery(subquery) || std::ranges::none_of(subquery.outputs, can_hoist)) return;
+    if (std::ranges::any_of(lateral_slots, is_own_slot)) {
+      // The check after a row lock would not update the copies.
+      if (statement_.locks_rows || statement_.writes_rows) return;
+      source.original_slots = source.slots;
+    }
     HoistSourceOutputs(source, is_nullable, query);
   });
 }
 
 void Optimizer::HoistSourceOutputs(Source& source, bool is_nullable, Query& reader) {
   GetContext().transaction.CheckForInterrupt();
-  std::map<size_t, Expression> definitions = ExportInputs(*source.queries[0], is_nullable, program_.slot_types);
+  std::map<size_t, Expression> definitions = ExportInputs(*source.queries[0], reader, is_nullable, program_.slot_types);
   const SlotRange old_slots = std::exchange(source.slots, AllocateSlots(source.queries[0]->columns));
   for (auto& [index, definition] : definitions) {
     ReplaceNodes(definition, [&source](Expression& node) {
@@ -120,8 +148,10 @@ void Optimizer::HoistSourceOutputs(Source& source, bool is_nullable, Query& read
     return reads_hoisted_output;
   };
   const auto substitute_outputs = [&](Expression& expression, bool is_condition) {
-    // The CASE or a subquery would keep a condition from using an index or a hash table.
-    if (!update_slots(expression) || (is_condition && is_nullable)) return;
+    if (!update_slots(expression)) return;
+    // The CASE or a subquery would keep a condition from using an index or a hash table, or from making a join inner.
+    if (is_condition && is_nullable && (expression.kind == kComparison || RejectsNulls(expression, source.slots)))
+      return;
     std::optional<Expression> copy = SubstituteDefinitions(expression, [&](const Expression& node) {
       const Expression* const definition = find_definition(node);
       return definition != nullptr && is_condition && ContainsKind(*definition, kSubquery) ? nullptr : definition;
