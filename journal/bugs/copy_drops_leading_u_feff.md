@@ -11,5 +11,5 @@ warns; CSV, which spreadsheets write, skips them and sends a notice. Everywhere 
 
 **Test.** `reports/copy_drops_leading_u_feff`.
 
-**Cost.** A tab-separated file with a byte order mark, no header and a leading string column now stores the mark, as in PostgreSQL, with a
+**Cost.** A tab-separated file with a byte order mark, no header, [LF line endings](copy_stores_byte_order_mark.md) and a leading string column now stores the mark, as in PostgreSQL, with a
 warning.

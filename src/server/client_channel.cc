@@ -162,6 +162,7 @@ void ClientChannel::FillInput(bool is_between_statements) {
   is_idle_ = false;
   output_.PrefetchBuffers();
   session_->PrefetchState();
+  session_->HandleNewInput();
   ThrowIfClosed();
 }
 

@@ -116,7 +116,7 @@ CopyReader::CopyReader(CopyFormat format, std::function<std::optional<std::strin
       max_row_bytes_(max_row_bytes),
       special_bytes_{'\n', '\r', format_.is_csv ? format_.quote : '\\', format_.is_csv ? format_.escape : '\\'} {}
 
-std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header, bool keeps_byte_order_mark) {
+std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header, bool may_be_dump) {
   if (!FillInput()) return std::nullopt;
   const bool is_first_row = ++line_number_ == 1;
   const bool has_line_ending = ReadLine();
@@ -124,8 +124,8 @@ std::optional<std::span<const CopyField>> CopyReader::ReadRow(bool is_header, bo
     line_number_ += std::ranges::count(line_, line_ending_ == LineEnding::kCarriageReturn ? '\r' : '\n');
   if (is_header && !has_line_ending && line_.size() == 1) ThrowTruncatedHeader();
   starts_with_byte_order_mark_ = is_first_row && line_.starts_with(kByteOrderMark);
-  if (starts_with_byte_order_mark_ && (!keeps_byte_order_mark || (line_ == kByteOrderMark && !has_line_ending)))
-    line_.erase(0, kByteOrderMark.size());
+  has_kept_byte_order_mark_ = starts_with_byte_order_mark_ && may_be_dump && has_line_ending && input_.front() == '\n';
+  if (starts_with_byte_order_mark_ && !has_kept_byte_order_mark_) line_.erase(0, kByteOrderMark.size());
   if (is_first_row) ValidateFirstLine(line_);
   if (line_.empty() && !has_line_ending) return std::nullopt;
   // As in PostgreSQL, CSV has a value there unless a line ending follows.

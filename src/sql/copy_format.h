@@ -34,11 +34,13 @@ class CopyReader {
   CopyReader(CopyFormat format, std::function<std::optional<std::string_view>()> read_data,
              size_t max_row_bytes = kDefaultMaxRowBytes);
   // Returns std::nullopt after the last row, having consumed all input. The fields are valid until the next call.
-  std::optional<std::span<const CopyField>> ReadRow(bool is_header = false, bool keeps_byte_order_mark = false);
+  // With `may_be_dump`, a leading U+FEFF is data if the line ends with a line feed, as those of COPY TO do.
+  std::optional<std::span<const CopyField>> ReadRow(bool is_header = false, bool may_be_dump = false);
   // For error messages: the one-based number of the line on which the last row ended. Quoted line endings count.
   [[nodiscard]] uint64_t GetLineNumber() const { return line_number_; }
   // True if the last row is the first of the input, and started with U+FEFF.
   [[nodiscard]] bool StartsWithByteOrderMark() const { return starts_with_byte_order_mark_; }
+  [[nodiscard]] bool HasKeptByteOrderMark() const { return has_kept_byte_order_mark_; }
   // True if the last row's line has no characters.
   [[nodiscard]] bool IsLineEmpty() const { return line_.empty(); }
 
@@ -64,6 +66,7 @@ class CopyReader {
   LineEnding line_ending_ = LineEnding::kUnknown;
   uint64_t line_number_ = 0;
   bool starts_with_byte_order_mark_ = false;
+  bool has_kept_byte_order_mark_ = false;
   // Unescaped in place; `fields_` points into it.
   std::string line_;
   std::vector<CopyField> fields_;

@@ -146,6 +146,8 @@ class Session {
   [[nodiscard]] virtual std::array<std::string_view, 2> GetWorkingSet() const = 0;
   // A hint that a request has arrived after a pause: prefetches what those objects refer to.
   virtual void PrefetchState() const = 0;
+  // More input has arrived. The client may have sent it after seeing newer data than the last Prepare has.
+  virtual void HandleNewInput() {}
   // A hint that `statement` will soon run with `parameters`: announces its row's keys to the engine. Returns true if it
   // reads nothing else. Never suspends, and an error leaves the session unchanged. Give at most 64 hints at a time, in
   // the order of execution.

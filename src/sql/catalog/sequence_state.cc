@@ -1,5 +1,7 @@
 #include "sql/catalog/sequence_state.h"
 
+#include <algorithm>
+
 #include "sql/catalog/catalog.h"
 #include "sql/privileges/authorizer.h"
 
@@ -17,9 +19,15 @@ void CheckSequencePrivilege(ExecutionContext& context, Oid oid, Privileges privi
   if (context.authorizer.IsRestricted()) context.authorizer.CheckPrivilege(GetSequence(context, oid), privileges);
 }
 
+engine::CounterState ClampToBounds(const Sequence& sequence, engine::CounterState state) {
+  state.value = std::clamp(state.value, sequence.min_value, sequence.max_value);
+  return state;
+}
+
 engine::CounterState ReadSequenceState(ExecutionContext& context, Oid oid) {
   context.catalog.LockObject(oid, engine::TreeLockMode::kShared);
-  return context.transaction.ReadCounter(GetSequence(context, oid).tree);
+  const engine::CounterState state = context.transaction.ReadCounter(GetSequence(context, oid).tree);
+  return ClampToBounds(GetSequence(context, oid), state);
 }
 
 Table MakeSequenceView(std::string_view key, Oid oid) {

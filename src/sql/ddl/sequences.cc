@@ -106,14 +106,17 @@ void DefineSequence(Binder& binder, const SequenceOptions& options, std::optiona
     if (type) throw Error(sql_state::kSyntaxError, "conflicting or redundant options");
     type = binder.BindType(*type_name->type_name).id;
   }
-  const bool was_ascending = sequence.increment > 0;
+  const Sequence old_sequence = sequence;
   ApplyOptions(options, type, sequence);
   if (sequence.tree == 0 || options.HasOption("restart"))
     return ReplaceCounter(context, sequence, {options.FindNumber("restart").value_or(sequence.start)});
   const engine::CounterState state = context.transaction.ReadCounter(sequence.tree);
-  if (was_ascending != (sequence.increment > 0)) return ReplaceCounter(context, sequence, state);
+  const engine::CounterState shown_state = ClampToBounds(old_sequence, state);
+  // Both changes can return the counter to committed values, which a rollback must undo.
+  if ((old_sequence.increment > 0) != (sequence.increment > 0) || (sequence.cycles && !old_sequence.cycles))
+    return ReplaceCounter(context, sequence, shown_state);
   // The counter stays, so that a rollback repeats no value. This releases its block, which may exceed the new bounds.
-  CheckBounds(sequence, state);
+  CheckBounds(sequence, shown_state);
   context.transaction.SetCounter(sequence.tree, state);
 }
 

@@ -206,6 +206,8 @@ class SqlSession final : public Session {
     return {GetObjectBytes(*this), {reinterpret_cast<const char*>(transaction_.get()), kTransactionObjectBytes}};
   }
 
+  void HandleNewInput() override { preparer_.ReleasePlanningSnapshot(); }
+
   void PrefetchState() const override {
     named_statements_.PrefetchRecentStatements();
     for (const std::string_view bytes : last_portal_bytes_) PrefetchBytes<PrefetchLineToWrite>(bytes);

@@ -40,6 +40,14 @@ class StatementPreparer {
     ReleasePlanningSnapshot();
     return lease;
   }
+  // The statement that was planned last can then no longer run at the snapshot of its planning.
+  void ReleasePlanningSnapshot() {
+    if (last_planned_statement_ == nullptr) [[likely]] {
+      return;
+    }
+    last_planned_statement_ = nullptr;
+    context_.transaction.ReleaseRetainedSnapshot();
+  }
   // Begins a statement in the engine with the class and the lock timeout of `plan`.
   void BeginEngineStatement(const Plan& plan);
   [[nodiscard]] Duration GetLockTimeout(const Plan& plan) const;
@@ -65,13 +73,6 @@ class StatementPreparer {
   // BeginDataStatement without the check of privileges.
   void BeginUncheckedStatement(SessionStatement& statement);
   void BeginAfterPlanningOnReplica(SessionStatement& statement);
-  void ReleasePlanningSnapshot() {
-    if (last_planned_statement_ == nullptr) [[likely]] {
-      return;
-    }
-    last_planned_statement_ = nullptr;
-    context_.transaction.ReleaseRetainedSnapshot();
-  }
   bool TryLockPlannedTable(SessionStatement& statement);
   void LockUsedTablesAndUpdatePlan(SessionStatement& statement);
   void LockUsedTable(const SessionStatement& statement, const TableUse& use);

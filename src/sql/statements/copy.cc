@@ -83,7 +83,7 @@ class CopyFromPlan final : public WritePlan {
 
   // An empty line has one empty field, or none if the table has no columns.
   std::optional<std::span<const CopyField>> ReadFields(CopyReader& reader, bool is_header) const {
-    const auto fields = reader.ReadRow(is_header, !is_header && reader.GetLineNumber() == 0 && KeepsByteOrderMark());
+    const auto fields = reader.ReadRow(is_header, !is_header && reader.GetLineNumber() == 0 && MayBeDump());
     return fields && columns_.empty() && reader.IsLineEmpty() ? fields->first(0) : fields;
   }
 
@@ -106,7 +106,7 @@ class CopyFromPlan final : public WritePlan {
       const auto fields = ReadFields(reader, /*is_header=*/false);
       if (!fields) return false;
       if (reader.StartsWithByteOrderMark()) [[unlikely]] {
-        ReportByteOrderMark();
+        ReportByteOrderMark(reader.HasKeptByteOrderMark());
       }
       DecodeFields(*fields, row);
       writer_.ValidateRow(row);
@@ -124,12 +124,12 @@ class CopyFromPlan final : public WritePlan {
 
   // U+FEFF at the start of the first row is an editor's byte order mark, or part of a string. A dump has the text
   // format.
-  [[nodiscard]] bool KeepsByteOrderMark() const { return !options_.format.is_csv && HasLeadingStringColumn(); }
+  [[nodiscard]] bool MayBeDump() const { return !options_.format.is_csv && HasLeadingStringColumn(); }
 
-  void ReportByteOrderMark() const {
+  void ReportByteOrderMark(bool is_kept) const {
     if (!HasLeadingStringColumn()) return;
     const std::string& name = table->columns[columns_[0]].name;
-    if (KeepsByteOrderMark()) {
+    if (is_kept) {
       GetContext().SendWarning(
           sql_state::kWarning,
           fmt::format(
