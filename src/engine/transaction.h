@@ -278,8 +278,7 @@ class Transaction {
   virtual void LockTree(TreeId tree, TreeLockMode mode) = 0;
   // LockTree for kRead or kShared, which returns false, and locks nothing, if it might have to wait.
   virtual bool TryLockTree(TreeId tree, TreeLockMode mode) = 0;
-  // Waits for the transactions that hold kShared now, without delaying later ones. Throws as LockTree does. The caller
-  // holds no lock, as no deadlock is detected.
+  // Waits for the transactions that hold kShared now, without delaying later ones. Throws as LockTree does.
   virtual void WaitForWriters(TreeId tree) = 0;
   // The next kReadCommitted snapshot includes every commit so far, durable or not.
   virtual void ObserveAllCommits() = 0;

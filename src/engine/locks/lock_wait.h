@@ -50,8 +50,12 @@ struct LockOwner : boost::intrusive::list_base_hook<> {
   // lock.
   SpinLock shared_trees_lock;
   absl::InlinedVector<TreeLock, 4> shared_trees;
-  // Those of its kShared locks that TreeLocks::MarkWriters has found. Only used under `shared_trees_lock`.
-  absl::InlinedVector<TreeId, 1> marked_trees;
+  // Sessions in TreeLocks::WaitForWriters that wait for one of its kShared locks. Only used under `shared_trees_lock`.
+  struct ReleaseWait {
+    TreeId tree;
+    LockOwner* waiter;
+  };
+  std::vector<ReleaseWait> release_waits;
 };
 
 // Wakes sessions when it is destroyed, which must be before its fiber suspends. Waking an idle loop is a system call,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
+
 namespace hexad::engine {
 namespace {
 
@@ -52,31 +54,46 @@ void TreeLocks::AcquireExclusive(LockOwner& owner, TreeLock lock, const LockWait
   WaitForGrant(queue_lock, owner, lock, limits);
 }
 
-void TreeLocks::MarkWriters(TreeId tree) {
-  const std::scoped_lock queue_lock(mutex_);
-  for (LockOwner& owner : owners_) {
-    const std::scoped_lock list_lock(owner.shared_trees_lock);
-    const auto is_writer = [tree](TreeLock lock) { return lock.tree == tree && lock.mode == TreeLockMode::kShared; };
-    if (std::ranges::any_of(owner.shared_trees, is_writer)) owner.marked_trees.push_back(tree);
+void TreeLocks::WaitForWriters(LockOwner& waiter, TreeId tree, const LockWaitLimits& limits) {
+  const auto visit_owners = [this](const auto& visit) {
+    const std::scoped_lock queue_lock(mutex_);
+    for (LockOwner& owner : owners_) {
+      const std::scoped_lock list_lock(owner.shared_trees_lock);
+      visit(owner);
+    }
+  };
+  const auto is_writer = [tree](TreeLock lock) { return lock.tree == tree && lock.mode == TreeLockMode::kShared; };
+  const auto is_own_wait = [&waiter](const LockOwner::ReleaseWait& wait) { return wait.waiter == &waiter; };
+  visit_owners([&](LockOwner& owner) {
+    if (&owner != &waiter && std::ranges::any_of(owner.shared_trees, is_writer))
+      owner.release_waits.push_back({tree, &waiter});
+  });
+  const absl::Cleanup remove_waits = [&] {
+    visit_owners([&](LockOwner& owner) { std::erase_if(owner.release_waits, is_own_wait); });
+  };
+  const auto list_blockers = [&](BlockerSearch& search) {
+    visit_owners([&](const LockOwner& owner) {
+      if (std::ranges::any_of(owner.release_waits, is_own_wait)) search.blockers.push_back({&owner, owner.session});
+    });
+  };
+  for (LockWaiter lock_waiter(graph_, waiter, limits, list_blockers);; lock_waiter.Suspend()) {
+    BlockerSearch search;
+    list_blockers(search);
+    if (search.blockers.empty()) return;
   }
-}
-
-bool TreeLocks::HasMarkedWriter(TreeId tree) {
-  const std::scoped_lock queue_lock(mutex_);
-  for (LockOwner& owner : owners_) {
-    const std::scoped_lock list_lock(owner.shared_trees_lock);
-    if (std::ranges::count(owner.marked_trees, tree) > 0) return true;
-  }
-  return false;
 }
 
 void TreeLocks::ReleaseLastShared(LockOwner& owner) {
   const TreeLock lock = owner.shared_trees.back();
   {
+    DeferredWakeups wakeups;
     const std::scoped_lock list_lock(owner.shared_trees_lock);
     owner.shared_trees.pop_back();
-    if (!owner.marked_trees.empty() && lock.mode == TreeLockMode::kShared) [[unlikely]] {
-      owner.marked_trees.erase(std::ranges::remove(owner.marked_trees, lock.tree).begin(), owner.marked_trees.end());
+    if (!owner.release_waits.empty() && lock.mode == TreeLockMode::kShared) [[unlikely]] {
+      std::erase_if(owner.release_waits, [&](const LockOwner::ReleaseWait& wait) {
+        if (wait.tree == lock.tree) wakeups.AddOwner(*wait.waiter);
+        return wait.tree == lock.tree;
+      });
     }
   }
   if (GetQueueCount(lock.tree) > 0) [[unlikely]] {

@@ -30,9 +30,8 @@ class TreeLocks {
   // Never suspends. Returns false if a tree in the same partition has a queue.
   bool TryAcquireShared(LockOwner& owner, TreeLock lock);
 
-  // Marks the kShared locks on `tree` that are held now. The second returns whether any marked one is still held.
-  void MarkWriters(TreeId tree);
-  bool HasMarkedWriter(TreeId tree);
+  // Waits until the kShared locks on `tree` that others hold now have been released. Delays no request.
+  void WaitForWriters(LockOwner& waiter, TreeId tree, const LockWaitLimits& limits);
 
   // Releases the last of `owner.shared_trees`.
   void ReleaseLastShared(LockOwner& owner);

@@ -10,8 +10,6 @@
 namespace hexad::engine {
 namespace {
 
-constexpr Duration kMaxWriterPollPeriod = 50ms;
-
 bool Covers(std::span<const TreeLock> held_locks, TreeLock lock) {
   return std::ranges::any_of(held_locks,
                              [lock](TreeLock held) { return held.tree == lock.tree && held.mode >= lock.mode; });
@@ -233,14 +231,7 @@ void SessionTransaction::LockTree(TreeId tree, TreeLockMode mode) {
 }
 
 void SessionTransaction::WaitForWriters(TreeId tree) {
-  const TimePoint deadline = lock_timeout_ == Duration::zero() ? kNoDeadline : GetTime() + lock_timeout_;
-  engine_.tree_locks.MarkWriters(tree);
-  for (Duration pause = 1ms; engine_.tree_locks.HasMarkedWriter(tree);
-       pause = std::min(2 * pause, kMaxWriterPollPeriod)) {
-    if (GetTime() >= deadline) throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-    Sleep(pause);
-    CheckForInterruptAfterWait();
-  }
+  engine_.tree_locks.WaitForWriters(owner_, tree, GetWaitLimits());
   ObserveAllCommits();
 }
 

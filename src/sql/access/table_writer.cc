@@ -31,7 +31,6 @@ void DescribeFailingRow(const Table& table, std::span<const Value> row, const Ex
 // Returns false if `entry` is a duplicate that must be reported. See sql/ddl/concurrent_index_build.h.
 bool ChangeUnfinishedIndex(engine::Transaction& transaction, const Index& index, const IndexEntry& entry,
                            bool is_insertion) {
-  if (index.state == IndexState::kAbandoned) return true;
   if (index.state == IndexState::kBuilding) {
     LogIndexChange(transaction, index, entry, is_insertion);
     return true;
@@ -49,6 +48,19 @@ bool ChangeUnfinishedIndex(engine::Transaction& transaction, const Index& index,
     LogIndexChange(transaction, index, entry, is_insertion);
   }
   return true;
+}
+
+// An unfinished index has no entry for a stored row that it cannot encode.
+void EncodeOldEntry(const IndexEncoder& encoder, std::span<const Value> row, std::string_view key, IndexEntry& entry) {
+  try {
+    encoder.EncodeEntry(row, key, entry);
+  } catch (const Error& error) {
+    const std::string_view code = error.sql_state;
+    if (encoder.GetIndex().state == IndexState::kReady ||
+        !(code.starts_with("22") || code == sql_state::kProgramLimitExceeded))
+      throw;
+    entry = {};
+  }
 }
 
 }  // namespace
@@ -104,6 +116,7 @@ TableWriter::TableWriter(const Table& table, ExecutionContext& context, std::vec
   if (table.HasPrimaryKey()) announced_keys_.push_back({&key_encoder_});
   for (const Index& index : table.indexes) index_encoders_.emplace_back(table, index, context);
   for (const IndexEncoder& encoder : index_encoders_) {
+    if (encoder.GetIndex().state == IndexState::kAbandoned) continue;
     if (encoder.GetIndex().is_unique) announced_keys_.push_back({&encoder});
     if (CanChangeEntries(encoder.GetIndex())) changed_indexes_.push_back({&encoder});
   }
@@ -195,6 +208,7 @@ const Index* TableWriter::TryInsertRow(std::span<const Value> row) {
     context_->transaction.PutNew(table_.primary_key.tree, key_, stored_value_);
   }
   for (const IndexEncoder& encoder : index_encoders_) {
+    if (encoder.GetIndex().state == IndexState::kAbandoned) continue;
     encoder.EncodeEntry(row, key_, entry_);
     if (!TryInsertEntry(encoder.GetIndex())) return &encoder.GetIndex();
   }
@@ -208,7 +222,7 @@ void TableWriter::UpdateRow(std::string_view key, std::span<Value> row) {
   for (size_t index = 0; index < assignments_.size(); ++index) {
     AssignValue(EvaluateExpression(assignments_[index].value, row, *context_), assigned_values_[index]);
   }
-  for (auto& [encoder, old_entry] : changed_indexes_) encoder->EncodeEntry(row, key, old_entry);
+  for (auto& [encoder, old_entry] : changed_indexes_) EncodeOldEntry(*encoder, row, key, old_entry);
   for (size_t index = 0; index < assignments_.size(); ++index)
     AssignValue(assigned_values_[index], row[assignments_[index].column]);
   ValidateRow(row);
@@ -238,7 +252,8 @@ void TableWriter::DeleteRow(std::string_view key, std::span<const Value> row) {
   const bool is_rewrite = has_foreign_keys_ && context_->foreign_keys.IsRewrite(table_, key);
   context_->transaction.Erase(table_.primary_key.tree, key);
   for (const IndexEncoder& encoder : index_encoders_) {
-    encoder.EncodeEntry(row, key, entry_);
+    if (encoder.GetIndex().state == IndexState::kAbandoned) continue;
+    EncodeOldEntry(encoder, row, key, entry_);
     EraseEntry(encoder.GetIndex(), entry_);
   }
   if (affects_foreign_keys_)

@@ -76,6 +76,8 @@ TEST_P(LogQuorumTest, RecoveryWaitsIfTheReadQuorumEndsAfterTheClaim) {
   RunTest([&] {
     const Machines holders = scenario_.GetMachines({"log-a0", "log-a1", "log-b0", "log-b1"});
     CommitOnlyOn(holders, ListLogNodesExcept(holders));
+    // Without them, the wait for witnesses would hide a missing wait for the read quorum.
+    Scenario::StartStoppedMachines(scenario_.GetControllers());
     const Epoch claim_epoch = ReadVolumeEpoch().epoch() + 1;
     writer_->GetMachine().Restart();
     ASSERT_TRUE(WaitUntil([&] { return ReadVolumeEpoch().epoch() == claim_epoch; }, 10s, 10us));
