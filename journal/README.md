@@ -98,8 +98,38 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [WAL latency and a node's background work](decisions/wal_latency.md)
 - [Caches that survive a failover, a pause and a large commit](decisions/warm_failover.md)
 - [Workloads other than the plain ledger](decisions/workloads.md)
+- [Differential tests of features in combination](decisions/feature_interaction_tests.md)
 
 ## Bugs
+
+### Backup and rebuild
+
+- [An archiver with a slow clock changed the times of commits](bugs/archiver_clock_changes_commit_times.md)
+- [A bulk load left gaps in the backup](bugs/bulk_load_leaves_backup_gap.md)
+- [A change of the URL sent snapshots to the old store](bugs/changed_url_splits_snapshots.md)
+- [A controller created an empty volume in the etcd that awaited its rebuild](bugs/controller_creates_volume_before_rebuild.md)
+- [A rebuild in a volume's first seconds lost the engine's name](bugs/early_rebuild_loses_engine_name.md)
+- [An emptied store looked healthy for five minutes](bugs/emptied_store_looks_healthy.md)
+- [An etcd that awaited its rebuild brought back a removed user and revoked certificates](bugs/empty_etcd_restores_withdrawn_access.md)
+- [A few seconds with a fast clock expired the whole backup](bugs/fast_clock_expires_whole_backup.md)
+- [A writer with a fast clock hid its successor's commits](bugs/former_writer_clock_hides_commits.md)
+- [A full store never freed its expired objects](bugs/full_store_never_frees_expired_objects.md)
+- [A missing log object stopped the backup for good](bugs/missing_log_object_stops_backup.md)
+- [`hexad node remove` succeeded for a node with copies while etcd awaited its rebuild](bugs/node_remove_succeeds_before_rebuild.md)
+- [One controller without the (backup) table silenced the backup alert](bugs/one_controller_silences_backup_alert.md)
+- [A rebuild of etcd brought back a removed user and a former password](bugs/rebuild_forgets_user_changes.md)
+- [A rebuild replaced a segment with an empty one, and its intact disks then deleted it](bugs/rebuild_replaces_segment_with_empty_one.md)
+- [A rebuild of etcd revived a commit that a read had shown as absent](bugs/rebuild_revives_absent_commit.md)
+- [A refused rebuild ended every session of the running writer](bugs/refused_rebuild_ends_all_sessions.md)
+- [`backup status` reported LSNs that could not be restored](bugs/reported_earliest_lsn_is_refused.md)
+- [A restore to a time had commits that began later](bugs/restore_has_commits_after_target_time.md)
+- [A restore had the users of another time](bugs/restore_has_users_of_another_time.md)
+- [A backup without its newest log objects passed as intact](bugs/restore_ignores_missing_newest_objects.md)
+- [A restore on hosts with data was skipped silently](bugs/restore_on_used_hosts_is_skipped.md)
+- [The end of a restore undid `hexad user password`](bugs/restore_undoes_user_commands.md)
+- [A rolled-back cluster spliced two histories in its backup](bugs/rolled_back_cluster_splices_backup.md)
+- [The status page hid problems of the backup](bugs/status_page_hides_backup_problems.md)
+- [The backup's stores broke thirteen rules of S3, NFS and POSIX](bugs/store_breaks_vendor_rules.md)
 
 ### Client protocol, cancellation and the proxy
 
@@ -113,6 +143,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Cancelling a waiting commit leaves psycopg in pipeline mode (open)](bugs/cancel_of_waiting_commit_breaks_psycopg_connection.md)
 - [Two faults of cancel requests with real drivers, and a withdrawn report](bugs/cancel_with_drivers.md)
 - [A cancel request that the proxy has given up ends a later statement](bugs/completed_proxy_cancel_ends_later_request.md)
+- [The output of an enum corrupted the reply stream](bugs/enum_output_corrupts_reply_stream.md)
 - [A busy thread's full link ends after 30 s](bugs/full_link_of_busy_thread_ends_after_30_s.md)
 - [A client that was killed during a blocked COPY kept its locks](bugs/killed_copy_client_keeps_locks.md)
 - [A storm of logins with retries admits no client](bugs/login_storm_with_retries_admits_no_client.md)
@@ -120,6 +151,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [256 session threads aborted the writer](bugs/many_session_threads_abort_the_writer.md)
 - [`options` overrode a setting's own startup parameter](bugs/options_override_startup_parameter.md)
 - [An oversized commit read its leaves 16 times, and could not be cancelled](bugs/oversized_commit_ignores_cancel.md)
+- [The disconnection probe broke a waiting COPY of lib/pq](bugs/parameter_status_interrupts_copy.md)
 - [A pool's reset query reported a committed write as refused](bugs/pool_reset_reports_committed_write_as_refused.md)
 - [A stall of the writer ended active proxied transactions as idle](bugs/proxied_session_gets_false_idle_timeout.md)
 - [The manual's test for the writer failed for a read-only user](bugs/read_only_user_cannot_find_writer.md)
@@ -127,6 +159,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An old session's process id named another session after a failover](bugs/session_id_repeats_after_failover.md)
 - [A silent link keeps its sessions for 60 s](bugs/silent_link_keeps_proxied_session.md)
 - [A slowly fed COPY ignored its timeout and a cancel request](bugs/slow_copy_ignores_timeout_and_cancel.md)
+- [A stale prepared statement failed after BindComplete](bugs/stale_statement_fails_after_bind.md)
 - [The startup packet restarts the login timeout](bugs/startup_packet_restarts_login_timeout.md)
 - [A volatile function ran for rows that the query did not return](bugs/terminate_with_limit_ends_all_sessions.md)
 - [A terminated session committed the statements that its client had queued](bugs/terminated_session_commits_queued_statements.md)
@@ -158,6 +191,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`hexad init` skipped the layout check if no controller's process file was valid](bugs/init_skips_layout_check.md)
 - [`hexad init` replaced valid credentials when the clock was behind](bugs/init_with_slow_clock_replaces_credentials.md)
 - [An interrupted `certificates revoke admin` could not be repeated](bugs/interrupted_admin_revocation_cannot_be_repeated.md)
+- [An interrupted `hexad node add` could not be repeated](bugs/interrupted_node_add_cannot_be_repeated.md)
 - [`hexad local start` started servers despite `--no-servers`](bugs/local_start_ignored_no_servers.md)
 - [`hexad local start` returned before an empty etcd member had joined](bugs/local_start_returns_before_join.md)
 - [An edit of the cluster file changed its owner](bugs/node_add_changes_cluster_file_owner.md)
@@ -171,6 +205,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Changing a host name's case and back stopped its process](bugs/respelled_host_stops_process.md)
 - [`certificates revoke` of an etcd member refused an empty password after the revocation](bugs/revoke_checks_secrets_after_revocation.md)
 - [A revoked certificate kept its open connections, and proxies accepted it](bugs/revoked_writer_keeps_committing.md)
+- [A node could not start after root had salvaged its disk](bugs/salvage_as_root_blocks_node_start.md)
 - [A server reserves no descriptors for the storage nodes](bugs/server_reserves_no_descriptors_for_nodes.md)
 - [A process at its task limit aborted, exited or hung](bugs/task_limit_aborts_process_without_etcd.md)
 - [An outdated `init` in a copy of the cluster directory blocked the listed successor](bugs/undone_init_blocks_listed_successor.md)
@@ -180,6 +215,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 ### Disk space
 
 - [A node held more redo than it had space to materialize](bugs/backlog_exceeds_space_for_pages.md)
+- [One commit that filled the log nodes blocked all writes](bugs/commit_on_low_log_nodes_blocks_all_writes.md)
 - [One damaged page kept an exhausted node full](bugs/damaged_page_keeps_full_node_exhausted.md)
 - [On low disks, one DELETE exhausted every node for good](bugs/delete_on_low_disks_blocks_all_writes.md)
 - [On low disks, dropping a small table freed nothing](bugs/dropped_table_frees_no_space.md)
@@ -199,17 +235,22 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A replaced disk was not refilled](bugs/spare_wal_files_block_rebuild.md)
 - [Stalls during a site outage inflated a node's learner margin, and an empty disk got no repair](bugs/stalls_inflate_margin_and_block_repair.md)
 - [Two low voters refused writes although spare nodes could take their copies](bugs/two_low_voters_are_not_moved.md)
+- [Acknowledged redo exhausted the data nodes](bugs/undistributed_redo_exhausts_data_nodes.md)
 - [An urgent move ignored a large disk that had space](bugs/urgent_move_ignores_node_with_space.md)
 
 ### Memory accounting
 
-- [One frame of chunks could exceed a storage node's `redo_memory`](bugs/large_frame_exceeds_redo_memory.md)
+- [An array's text bypassed the limit on a result row](bugs/array_output_exceeds_row_limit.md)
+- [Concurrent catalog queries took memory outside every quota](bugs/catalog_queries_exceed_total_work_memory.md)
 - [A cursor over large values failed with a spurious 53200](bugs/cursor_accumulates_memory_charge.md)
 - [A long dotted setting name took quadratic memory](bugs/dotted_setting_name_exhausts_memory.md)
+- [One frame of chunks could exceed a storage node's `redo_memory`](bugs/large_frame_exceeds_redo_memory.md)
+- [Page reads took unbounded memory while redo exceeded `redo_memory`](bugs/page_reads_scan_unindexed_redo.md)
 - [A portal kept a replaced plan outside the memory limits](bugs/portal_keeps_replaced_plan_uncharged.md)
 - [Portals kept result formats that no limit counted](bugs/portal_keeps_result_formats_uncharged.md)
 - [Prepared statements kept their encoded key ranges outside the memory limits](bugs/prepared_range_bounds_uncharged.md)
 - [Named writes kept copies of constraints and defaults that no limit counted](bugs/prepared_write_copies_constraints_uncharged.md)
+- [One row's key could exhaust the server's memory](bugs/repeated_sort_keys_exceed_work_memory.md)
 - [A named `ROLLBACK` got 53200 at the memory limit](bugs/rollback_refused_at_memory_limit.md)
 - [No limit counts the tree and plan of a running unnamed statement](bugs/running_unnamed_statement_is_uncharged.md)
 - [A streaming scan with a cast failed with 53200](bugs/scan_with_cast_exceeds_work_memory.md)
@@ -220,22 +261,37 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A suspended portal kept a stored row that no limit counted](bugs/suspended_portal_keeps_stored_row_uncharged.md)
 - [An unnamed statement's charge does not follow its lifetime](bugs/unnamed_charge_outlives_statement.md)
 
+### Privileges
+
+- [acldefault did not quote the owner's name](bugs/acldefault_omits_quotes.md)
+- [The audit log omitted names and refusals](bugs/audit_log_omits_names_and_refusals.md)
+- [The manual's commands showed the administrator's password](bugs/bench_shows_password_to_other_users.md)
+- [A deposed writer ignored its successor's REVOKE](bugs/deposed_writer_ignores_revoke.md)
+- [A referential action ran a table's expressions with the caller's privileges](bugs/foreign_key_action_runs_as_caller.md)
+- [A former owner kept an earlier grant](bugs/former_owner_keeps_privileges.md)
+- [A new user got the access of a removed user of its name](bugs/recreated_user_regains_grants.md)
+- [Users could be named public and none](bugs/reserved_user_names_are_accepted.md)
+- [REVOKE did not reach a REPEATABLE READ transaction on a replica](bugs/revoke_ignored_in_replica_transaction.md)
+- [Statements skipped a schema's privileges](bugs/schema_privileges_are_not_checked.md)
+- [SET ROLE kept access to other sessions](bugs/set_role_keeps_access_to_sessions.md)
+- [A GRANT that never committed let a user read a table](bugs/undurable_role_grant_permits_read.md)
+
 ### Repair and membership
 
-- [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [`hexad copy replace` waited for an abandoned move](bugs/abandoned_move_blocks_copy_replace.md)
 - [In a site outage, a crash loop restarts the move off its node](bugs/crash_loop_restarts_move_in_site_outage.md)
 - [A node that crashed after every start kept its copies](bugs/crash_looping_node_is_never_replaced.md)
-- [An urgent repair replayed 423 MiB of redo for 16 MiB of pages](bugs/urgent_repair_replays_held_redo.md)
 - [A past delivery fault delayed repairs for minutes](bugs/delivery_backoff_delays_repair.md)
 - [A delivery fault of the only spare node blocked an urgent repair](bugs/delivery_fault_blocks_urgent_repair.md)
 - [A drain kept writes refused, and the status did not name it](bugs/drain_blocks_urgent_repair.md)
 - [A drain did not move the learner of an urgent repair](bugs/drain_does_not_move_urgent_learner.md)
+- [No log voter was rebuilt between a drain of all log nodes and its switchover](bugs/draining_log_segment_is_not_rebuilt.md)
 - [A successor ignored the log-only voters that cover a stalled node](bugs/failover_ignores_log_only_cover.md)
 - [Without a controller, INSERTs fail with 53100 while the status says "Writes accepted"](bugs/growth_waits_for_controller.md)
 - [A controller behind an MTU fault never finishes a repair](bugs/mtu_fault_at_controller_prevents_repair.md)
 - [The controller stopped writes when a node failed while a site caught up](bugs/node_failure_during_catch_up_stops_writes.md)
 - [A node that answered polls but received no redo was never replaced](bugs/node_with_mtu_fault_is_never_replaced.md)
+- [A paced materialization delayed a returning node](bugs/paced_job_delays_catch_up.md)
 - [Rebalancing undid `hexad copy replace`](bugs/rebalancing_undoes_copy_replace.md)
 - [A rebooted log-only voter blocked repair and writes](bugs/rebooted_log_only_voter_blocks_repair.md)
 - [A recovery waited for a quorum of a membership that repair had replaced](bugs/recovery_waits_on_replaced_membership.md)
@@ -243,75 +299,166 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`declare-lost` took a dead node for running while another answered at its address](bugs/reused_address_prevents_declare_lost.md)
 - [A dead node counted as up while another node listened on its address](bugs/reused_address_prevents_repair.md)
 - [A site that returns under load can need over 120 s to catch up](bugs/site_catch_up_exceeds_limit.md)
+- [With log nodes and a site down, a slow data node blocked all writes](bugs/slow_data_node_blocks_writes_in_outage.md)
 - [One slow source delayed every repair](bugs/slow_source_delays_repair.md)
 - [A snapshot pauses a node's catch-up, which counts as a delivery fault (open)](bugs/snapshot_causes_false_delivery_fault.md)
 - [A learner that could not fill was never replaced](bugs/stalled_learner_blocks_repair.md)
+- [A log learner that could not fill blocked the rebuild](bugs/stalled_log_learner_blocks_rebuild.md)
 - [The writer kept a node's stream at its former address](bugs/swapped_addresses_stop_writes.md)
+- [A controller's takeover was not logged if etcd's reply was lost](bugs/takeover_with_lost_reply_is_not_logged.md)
 - [A chunk that no peer could deliver kept a new copy filling](bugs/unfetchable_tail_blocks_repair.md)
 - [A site whose only live node was draining or full got no log-only voters](bugs/unusable_site_gets_no_cover.md)
+- [An unused log segment kept a damaged node from starting](bugs/unused_log_segment_blocks_damaged_node.md)
 - [An urgent repair preferred a drained node to nodes with log-only copies](bugs/urgent_repair_prefers_drained_node.md)
 - [An urgent repair prefers a draining node to one in delivery backoff](bugs/urgent_repair_prefers_draining_node_to_backoff.md)
+- [An urgent repair replayed 423 MiB of redo for 16 MiB of pages](bugs/urgent_repair_replays_held_redo.md)
 - [A repair that waited for space blocked the urgent move of its site](bugs/waiting_repair_blocks_urgent_move.md)
+- [A log segment that still committed was never repaired](bugs/writable_log_segment_is_never_repaired.md)
 
 ### SQL and the engine
 
+- [A prepared join returned no rows when an index was created](bugs/added_plan_reads_index_newer_than_snapshot.md)
+- [A check with `IN` on an array column could not be restored](bugs/array_in_list_is_printed_as_nested_array.md)
+- [ON UPDATE CASCADE changed a GENERATED ALWAYS column](bugs/cascade_changes_generated_always_column.md)
+- [A referential action hid a REPEATABLE READ conflict](bugs/cascade_hides_repeatable_read_conflict.md)
+- [After a referential action, REPEATABLE READ used stale index entries](bugs/cascade_leaves_stale_index_in_snapshot.md)
+- [ON UPDATE CASCADE left an orphan through rounding](bugs/cascade_with_rounding_leaves_orphan.md)
 - [Every schema change reloaded the whole catalog](bugs/catalog_reload.md)
+- [A REPEATABLE READ transaction read a new index as empty](bugs/checked_table_admits_newer_index.md)
+- [A deleted row hid another row with the same key hash](bugs/colliding_key_hides_row_from_update.md)
 - [A commit restarted once for each reused page](bugs/commit_restarts_for_each_reused_page.md)
 - [A valid commit waited for the cache with no timeout](bugs/commit_waits_for_cache_without_limit.md)
+- [A deadlock with CREATE INDEX CONCURRENTLY was not detected](bugs/concurrent_index_deadlock_is_not_detected.md)
+- [CREATE INDEX CONCURRENTLY never got its lock](bugs/concurrent_index_never_gets_its_lock.md)
+- [CREATE UNIQUE INDEX CONCURRENTLY reported a false duplicate](bugs/concurrent_index_reports_false_duplicate.md)
+- [A concurrent build refused valid rows with long keys](bugs/concurrent_unique_index_refuses_long_keys.md)
+- [A condition was pushed below `EXCEPT`](bugs/condition_is_pushed_below_except.md)
+- [COPY removed U+FEFF from a dump's first value](bugs/copy_drops_leading_u_feff.md)
 - [A COPY error named the wrong line](bugs/copy_error_names_wrong_line.md)
+- [COPY stored zero for a number in an interval column with fields](bugs/copy_ignores_interval_fields.md)
 - [COPY changed or dropped three unusual rows](bugs/copy_round_trip_changes_rows.md)
+- [COPY stored the byte order mark of a Windows file](bugs/copy_stores_byte_order_mark.md)
 - [A string with an unsupported setting or a system column after COMMIT ran its first part](bugs/current_setting_after_commit_runs_half.md)
 - [Fetching from a portal over a long IN list took quadratic time](bugs/cursor_over_in_list_takes_quadratic_time.md)
+- [A deferred foreign key failed for a row version that no longer existed](bugs/deferred_check_of_replaced_row_fails.md)
+- [With a deferred foreign key, a deletion did not exclude new references](bugs/deferred_key_removal_admits_new_references.md)
+- [With defer_locks, a wait for a table lock failed with 55P03](bugs/deferred_reference_causes_lock_timeout.md)
 - [DELETE skipped a row whose unique key another row had taken](bugs/delete_by_unique_list_skips_row.md)
+- [`DISTINCT ON` was applied after a set-returning function](bugs/distinct_on_drops_set_function_rows.md)
+- [Dropping a table made another one refuse schema changes and restores](bugs/dropped_regclass_table_blocks_schema_changes.md)
+- [pg_dump during a migration lost a column's values](bugs/dump_during_migration_loses_column.md)
+- [`EXISTS` evaluated its select list](bugs/exists_evaluates_select_list.md)
 - [A guarded condition failed where PostgreSQL returns rows](bugs/filter_order_fails_valid_query.md)
+- [Floats had no -0](bugs/float_has_no_negative_zero.md)
+- [FOR UPDATE did not exclude new references](bugs/for_update_admits_new_references.md)
 - [A FOR UPDATE portal lost its locks at ROLLBACK TO](bugs/for_update_cursor_loses_locks.md)
 - [A FOR UPDATE portal failed after SET TRANSACTION READ ONLY](bugs/for_update_portal_fails_after_read_only.md)
+- [A foreign key check read a rewritten table as empty](bugs/foreign_key_check_misses_undurable_rewrite.md)
+- [Of two violated foreign keys, the error named another than PostgreSQL](bugs/foreign_key_error_names_other_constraint.md)
+- [Deleting a parent failed beside an open change of its child](bugs/foreign_key_fails_instead_of_waiting.md)
+- [A cursor WITH HOLD returned rows that were rolled back](bugs/held_cursor_returns_rolled_back_rows.md)
+- [A join or a window over a view stored the view's wide inputs](bugs/hoisted_output_buffers_wide_column.md)
 - [`pg_indexes.indexdef` did not quote identifiers](bugs/index_definition_omits_quotes.md)
 - [An index on `(a, a)` got another name than in PostgreSQL](bugs/index_name_with_repeated_column.md)
+- [Widening an interval column changed its default](bugs/interval_default_changes_with_column_type.md)
+- [An unfinished index kept a row from being corrected](bugs/invalid_index_blocks_row_correction.md)
+- [A large COPY waited for readers, and blocked all reads of its table](bugs/large_copy_blocks_readers.md)
+- [After a lock wait, LATERAL kept values of the old row version](bugs/lateral_keeps_old_row_after_lock.md)
 - [A wait behind a queued table lock was reported as a deadlock](bugs/lock_queue_order_reported_as_deadlock.md)
 - [A scan at an old snapshot was slow, and ended in 72000](bugs/long_report.md)
+- [After a lock wait, IN (SELECT ...) updated a row that PostgreSQL skips](bugs/membership_test_matches_other_row_after_lock.md)
+- [The scale of an indexed min or max is not a bug](bugs/minimum_of_equal_numerics.md)
 - [Dates such as `Jan 2-2024` were refused](bugs/mixed_date_separators_refused.md)
+- [A sum over a moving frame took quadratic time](bugs/moving_window_frame_takes_quadratic_time.md)
+- [Names resolved differently than in PostgreSQL](bugs/name_resolution_differences.md)
 - [A nested query overflowed the session's stack](bugs/nested_query_overflows_stack.md)
 - [A chain of 66 operators exceeded the limit of 400 levels](bugs/nesting_limit_counts_characters_and_words.md)
+- [A new table got an existing table's OID](bugs/new_table_reuses_oid.md)
+- [REPEATABLE READ applied a later NOT NULL to its older rows](bugs/not_null_is_applied_to_older_snapshot.md)
 - [`NOWAIT` failed while `ON CONFLICT DO NOTHING` examined a row through a unique key](bugs/nowait_fails_on_unique_key_conflict.md)
 - [`FOR UPDATE NOWAIT` failed although no transaction kept the row locked](bugs/nowait_fails_on_unlocked_row.md)
+- [A one-key write changed a row that was inserted while it waited](bugs/one_key_write_changes_reinserted_row.md)
+- [After its own schema change, REPEATABLE READ listed the latest schema](bugs/own_schema_change_hides_snapshot_listing.md)
+- [A committed char(n)() value could not be read](bugs/padded_array_is_stored_but_unreadable.md)
+- [Successful pipelined INSERTs used two sequence values each](bugs/pipelined_insert_skips_sequence_values.md)
+- [Planning a long list ignored the statement timeout](bugs/planning_of_long_key_list_ignores_timeout.md)
 - [A portal saw writes that followed its Bind](bugs/portal_snapshot_at_first_fetch.md)
 - [Parse of a write hung without a write quorum](bugs/prepare_hangs_without_write_quorum.md)
+- [A prepared statement reads its enum literal again: no bug](bugs/prepared_enum_literal_is_read_again.md)
+- [A printed NULLIF had another type](bugs/printed_nullif_changes_type.md)
+- [Many conditions on a view ended the server](bugs/pushed_conditions_overflow_stack.md)
+- [`ANY` and `ALL` could not be interrupted](bugs/quantifier_ignores_statement_timeout.md)
+- [Stored values depended on the state of the cache](bugs/read_ahead_reorders_side_effects.md)
 - [A lock's next holder missed a commit that the previous holder had read](bugs/read_only_lock_holder_hides_commit.md)
+- [RE2's dialect showed through](bugs/regex_dialect_differences.md)
+- [Capture groups followed Perl's rules](bugs/regex_groups_follow_other_rules.md)
+- [`\Y` split a character](bugs/regex_splits_multibyte_character.md)
+- [After a referential action, REPEATABLE READ deleted the wrong rows](bugs/repeatable_read_cascade_mixes_row_versions.md)
+- [REPEATABLE READ saw a rewritten and renamed table as empty](bugs/repeatable_read_sees_renamed_table_empty.md)
+- [A repeated deferred statement could write to another table](bugs/repeated_statement_writes_other_table.md)
+- [A plain query on a replica failed with 0A000 during a migration](bugs/replica_query_fails_during_migration.md)
+- [A replica ran a statement at the snapshot of its earlier Parse](bugs/replica_statement_reads_snapshot_of_its_parse.md)
+- [pg_restore stopped at expressions that Hexad supports](bugs/restore_refuses_supported_expressions.md)
 - [READ COMMITTED failed with 40001 for a deleted row whose key was reused](bugs/reused_key_fails_read_committed_update.md)
 - [Reused pages counted twice towards a commit's limit](bugs/reused_pages_count_twice_in_commit_limit.md)
 - [ROLLBACK TO closed the wrong portals](bugs/rollback_to_closes_wrong_portals.md)
+- [A rolled-back ALTER SEQUENCE left the counter wrapped or out of bounds](bugs/rolled_back_alter_sequence_moves_counter.md)
+- [A rolled-back ALTER SEQUENCE repeated values](bugs/rolled_back_alter_sequence_repeats_values.md)
+- [After a rolled-back schema change, REPEATABLE READ listed the latest schema](bugs/rolled_back_change_lists_latest_schema.md)
+- [A row comparison after a comma was refused](bugs/row_comparison_after_comma_is_refused.md)
+- [A schema change stopped all writes that check a foreign key](bugs/schema_change_stalls_foreign_key_writes.md)
+- [Common schema changes decoded the whole catalog](bugs/schema_changes_decode_whole_catalog.md)
 - [A queue for a table lock paused all commits](bugs/schema_lock_queue_pause.md)
+- [The owner of a schema could not drop another role's object in it](bugs/schema_owner_cannot_drop_objects.md)
 - [A schema change read every open portal into memory](bugs/schema_statement_buffers_cursor.md)
+- [A schema's rename or drop missed a renamed object](bugs/schema_statement_misses_renamed_table.md)
 - [Settings and feature names differed from PostgreSQL's](bugs/session_statement_differences.md)
+- [SET CONSTRAINTS took the transaction's snapshot](bugs/set_constraints_takes_snapshot.md)
 - [`SET LOCAL` warned in a query string of several statements](bugs/set_local_warns_in_query_string.md)
+- [A generated constant took the value of a later literal](bugs/shared_parse_tree_misreads_literal.md)
 - [Dates, time zones and settings were silently read as other values](bugs/small_differences_from_postgresql.md)
 - [Four unlisted differences from PostgreSQL](bugs/small_sql_differences.md)
+- [A statement took its snapshot only after its upsert had waited](bugs/snapshot_is_taken_after_upsert_waits.md)
 - [A speculative read of a reused page could crash the writer](bugs/speculative_read_decodes_reused_page.md)
 - [A statement that waited for a schema change used the old schema](bugs/statement_planned_before_table_lock.md)
 - [statement_timeout did not count parsing and planning](bugs/statement_timeout_ignores_planning.md)
+- [A view's outputs failed for rows that the query discards](bugs/subquery_output_fails_for_discarded_row.md)
 - [A commit under an exclusive table lock was invisible to the next lock holder](bugs/table_lock_holder_commit_is_invisible.md)
+- [A read that had waited for LOCK TABLE did not see the holder's commit](bugs/table_lock_waiter_reads_stale_rows.md)
 - [A shared parse tree kept another query's timestamp precision](bugs/timestamp_precision_from_cached_statement.md)
-- [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
+- [TRUNCATE with pending foreign key checks: no bug](bugs/truncate_with_pending_checks.md)
+- [A change of type kept an operator class](bugs/type_change_keeps_operator_class.md)
 - [`DATE $1` was accepted](bugs/typed_parameter_syntax_is_accepted.md)
+- [A schema change without its quorum blocks every read on the writer](bugs/undurable_schema_change_blocks_all_reads.md)
+- [An undurable schema change held the reads of every table](bugs/undurable_schema_change_blocks_all_reads.md)
+- [Seven unlisted differences](bugs/unlisted_query_differences.md)
 - [Eight rare statements differed from PostgreSQL](bugs/unlisted_sql_differences.md)
-- [Names resolved differently than in PostgreSQL](bugs/name_resolution_differences.md)
-- [Floats had no -0](bugs/float_has_no_negative_zero.md)
-- [Of two violated foreign keys, the error named another than PostgreSQL](bugs/foreign_key_error_names_other_constraint.md)
-- [The scale of an indexed min or max is not a bug](bugs/minimum_of_equal_numerics.md)
+- [An unrelated schema change moved a prepared statement's timestamp](bugs/unrelated_change_reads_literal_again.md)
 - [Other tables' schema changes hung a large statement and its thread](bugs/unrelated_schema_changes_hang_large_statement.md)
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
+- [A write with IN (SELECT ...) stored its whole table](bugs/update_with_in_subquery_hashes_whole_table.md)
+- [The fixes of regular expressions changed stored indexes and checks](bugs/upgrade_changes_stored_regex.md)
+- [An upsert changed a row that its statement had already written](bugs/upsert_changes_row_written_by_same_statement.md)
+- [VALIDATE CONSTRAINT accepted a violated foreign key](bugs/validate_foreign_key_misses_moved_row.md)
+- [VALIDATE CONSTRAINT accepted a table with an orphan](bugs/validate_misses_moved_orphan.md)
+- [A view failed or lost its rows after a rename or an added column](bugs/view_breaks_after_rename_or_new_column.md)
+- [A view's date moved by a day if the literal was also a timestamptz](bugs/view_literal_with_two_types.md)
 - [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
+- [A subquery with a volatile function counted as stable](bugs/volatile_subquery_is_treated_as_stable.md)
+- [A statement with hexad_wait_for_lsn read dropped trees as empty](bugs/wait_for_lsn_keeps_outdated_plan.md)
+- [Widening a column left rows that violate a check](bugs/widening_skips_check_validation.md)
+- [Writers outpaced CREATE INDEX CONCURRENTLY](bugs/writers_outpace_concurrent_index.md)
+- [A write in WITH could skip all foreign keys](bugs/writing_cte_portal_skips_foreign_keys.md)
+- [A bound write in WITH ignored later schema changes of its session](bugs/writing_cte_portal_uses_stale_table.md)
 - [The system views and error fields gave wrong metadata](bugs/wrong_metadata.md)
-- [An undurable schema change held the reads of every table](bugs/undurable_schema_change_blocks_all_reads.md)
 
 ### Status and verification
 
-- [With log nodes, `hexad verify` replaced an expired snapshot with another expired one](bugs/verification_renews_expired_snapshot.md)
-- [`hexad verify` did not end while a copy created files faster than they were checked](bugs/file_check_follows_new_files.md)
 - [A replica without a writer had no lag metric](bugs/detached_replica_has_no_lag_metric.md)
+- [`hexad verify` did not end while a copy created files faster than they were checked](bugs/file_check_follows_new_files.md)
 - [`status --wait` passed between the crashes of a controller](bugs/healthy_while_controller_crashes.md)
+- [The status passed while moved nodes ran on their former hosts](bugs/healthy_while_nodes_run_on_former_hosts.md)
 - [`status --wait` passed while a site was far behind](bugs/healthy_while_site_lags.md)
 - [`status --wait` passed although an added node had never replied](bugs/healthy_without_added_node.md)
 - [`verify --resume` printed OK although its checkpoint listed damage](bugs/old_writer_drops_checkpoint_damage.md)
@@ -328,10 +475,12 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`hexad status` omitted why a node's former host refuses to start](bugs/status_omits_refusal_of_moved_node.md)
 - [`hexad status` reported an outage when a certificate was refused](bugs/status_reports_outage_for_revoked_admin.md)
 - [`hexad status` could report that writes are accepted, with no writer](bugs/status_writable_without_writer.md)
+- [With log nodes, `hexad verify` replaced an expired snapshot with another expired one](bugs/verification_renews_expired_snapshot.md)
 - [`hexad verify` blamed a healthy node after its connection was dropped silently](bugs/verify_fails_after_dropped_connections.md)
 - [`hexad verify` hung for 30 s and failed when a copy moved](bugs/verify_fails_when_a_copy_moves.md)
 - [`verify` hung on a paused writer, and forgot damage when it was resumed](bugs/verify_interruptions.md)
 - [`hexad verify` passed while a copy's files were damaged](bugs/verify_misses_damaged_files.md)
+- [hexad verify skipped log nodes](bugs/verify_skips_log_nodes.md)
 
 ### Tests and the manual
 
@@ -346,30 +495,33 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 ### WAL, page files and old disks
 
-- [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
-- [A void VDL blocks the recovery after an accepted loss](bugs/void_vdl_blocks_recovery.md)
-- [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
-- [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
-- [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)
 - [An accepted loss of commits could cut a transaction at the end of a delta file](bugs/accepted_cut_at_delta_end.md)
-- [A removed node could wait at its start for good](bugs/revoked_node_waits_at_start.md)
-- [Hedged reads of a slow etcd caused a storm of TLS handshakes](bugs/etcd_hedges_cause_handshake_storm.md)
+- [An accepted loss of commits failed every copy of a segment](bugs/accepted_loss_fails_copies.md)
+- [After a gap in the backup, further gaps followed for as long as the load lasted](bugs/backup_gaps_repeat.md)
+- [`declare-lost` lost a commit that was in damaged last WAL groups](bugs/damaged_wal_tail.md)
 - [A site that returned under load never caught up](bugs/detached_chunks_block_catch_up.md)
 - [After a downgrade and an upgrade, a start skipped an acknowledged chunk](bugs/downgrade_lets_start_skip_acknowledged_chunk.md)
+- [Hedged reads of a slow etcd caused a storm of TLS handshakes](bugs/etcd_hedges_cause_handshake_storm.md)
+- [Expired snapshots prevented all pinning](bugs/expired_snapshots_prevent_pinning.md)
+- [With log nodes, a gap in the backup was not filled](bugs/gap_filler_misses_last_chunk.md)
 - [One lost block write removed acknowledged commits from all six copies](bugs/lost_block_write_loses_commit.md)
 - [Damage in materialized WAL groups went unnoticed, and the volume did not open after a restart](bugs/obsolete_wal_damage_loses_volume.md)
 - [WAL damage that accumulated under 0.2.0 still loses a directory at the upgrade](bugs/obsolete_wal_damage_survives_upgrade.md)
 - [A short-lived program could never become the writer again](bugs/page_store_locks_itself_out.md)
+- [Idle snapshots blocked commits](bugs/pinned_snapshots_block_commits.md)
 - [A node exited when it recycled a WAL file that had been removed](bugs/removed_retained_wal_ends_node.md)
 - [A repaired page file kept its damaged index, and its copy failed at the next start](bugs/repaired_page_file_fails_at_restart.md)
+- [A writer that outlived a restore of every disk made the intact log unusable](bugs/restore_under_running_writer.md)
 - [A restored cluster was refused, and nothing said what opens it](bugs/restored_backup_is_refused.md)
-- [After a gap in the backup, further gaps followed for as long as the load lasted](bugs/backup_gaps_repeat.md)
-- [With log nodes, a gap in the backup was not filled](bugs/gap_filler_misses_last_chunk.md)
-- [With log nodes, a snapshot could lack records, and a restore had a wrong page](bugs/snapshot_lacks_records_below_readable_lsn.md)
+- [Three restored disks, or `declare-lost` after a restore, lost commits silently](bugs/restored_disks_lose_commits_silently.md)
+- [A removed node could wait at its start for good](bugs/revoked_node_waits_at_start.md)
 - [A second start retired a directory for WAL damage that the first had skipped](bugs/second_start_retires_disk_for_skipped_wal_damage.md)
+- [A short stall gave a pinned snapshot 72000](bugs/short_stall_expires_pinned_snapshot.md)
+- [With log nodes, a snapshot could lack records, and a restore had a wrong page](bugs/snapshot_lacks_records_below_readable_lsn.md)
 - [A returning node repeated its transfer for as long as the load lasted](bugs/trimmed_chunks_repeat_transfer.md)
 - [A verified restored disk can count as damaged](bugs/verified_restored_disk_counts_as_damaged.md)
 - [A restored disk counted as damaged after it was verified](bugs/verified_restored_disk_is_refused_later.md)
+- [A void VDL blocks the recovery after an accepted loss](bugs/void_vdl_blocks_recovery.md)
 - [A WAL file of 2 GiB ended its node, and then every start](bugs/wal_file_of_2_gib_blocks_start.md)
 
 ### Writer, replicas and the volume library
@@ -423,6 +575,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [A jump of the writer's clock deposed it while etcd was down](bugs/clock_jump_without_etcd_deposes_writer.md)
 - [`init` accepted a renamed site, and a file without a lost site's etcd members](bugs/cluster_file_contradicts_etcd.md)
+- [Commits made while etcd was down vanished in a restore of three disks](bugs/commits_during_etcd_outage_vanish_silently.md)
 - [Concurrent member replacements removed etcd's majority](bugs/concurrent_member_replace_stops_etcd.md)
 - [Two members with a damaged database kept etcd down after a power loss](bugs/damaged_etcd_database_blocks_start.md)
 - [Some damage to an etcd member's files was not detected](bugs/damaged_older_etcd_log_blocks_start.md)
@@ -431,6 +584,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Documented maintenance of etcd's members stopped etcd or left dead voters](bugs/etcd_member_maintenance.md)
 - [A member whose rejoins failed kept the join lock](bugs/failing_rejoin_blocks_member_replace.md)
 - [Three failing rejoins delayed a fourth member's by over a minute](bugs/failing_rejoins_starve_first_rejoin.md)
+- [A member that had missed the rebuild never rejoined](bugs/former_etcd_member_never_rejoins.md)
+- [Members with the former etcd's logs kept the rebuilt one from starting](bugs/former_etcd_members_block_start.md)
 - [`member replace` removed a live voter before a dead one, and etcd lost its majority](bugs/member_removal_order.md)
 - [Commands refused damaged secrets only after they had changed the cluster](bugs/member_replace_checks_secrets_after_removal.md)
 - [Commands from two copies of `admin/` can end etcd's majority](bugs/member_replace_from_two_admin_copies_stops_etcd.md)

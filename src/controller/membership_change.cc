@@ -134,7 +134,10 @@ std::optional<Lsn> FindTargetLsn(Segment& segment, const SegmentHealth& health, 
   // is replaced, and that the target does not recede under load.
   std::optional<Lsn> lsn = health.FindTrustedReadQuorumLsn(witnesses);
   // The log segment can commit without a read quorum. Only its writer completes records, so that knows the target too.
-  if (!lsn && (lsn = health.FindWriterLsn())) RecordProbe("controller.target_from_writer");
+  if (!lsn) {
+    lsn = health.FindWriterLsn();
+    if (lsn) RecordProbe("controller.target_from_writer");
+  }
   if (lsn) progress.target_lsn = std::min(*lsn, progress.target_lsn.value_or(*lsn));
   // A record that no leaving voter has acknowledged has a write quorum of the new set already. So log-only voters that
   // cannot catch up can still leave, and free their nodes for the full copy that lets the others catch up.

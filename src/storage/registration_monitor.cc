@@ -30,7 +30,7 @@ absl::Status RegistrationMonitor::CheckRegistration() {
   HEXAD_ASSIGN_OR_RETURN(const metadata::NodeRegistration registration,
                          cluster_store_.ReadNodeRegistration(options_.name, GetTime() + options_.metadata_timeout));
   const metadata::NodeView view{.volume = registration.volume, .history = registration.history};
-  if (const absl::Status status = CheckEtcdIsCurrent(position, volume_epoch, view); !status.ok()) {
+  if (absl::Status status = CheckEtcdIsCurrent(position, volume_epoch, view); !status.ok()) {
     spdlog::error("ignoring etcd, because {}", GetMessage(status));
     if (!registration.volume && !registration.node) {
       // A process cannot write to an etcd of an earlier generation than its own.
