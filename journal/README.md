@@ -120,6 +120,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A rebuild of etcd brought back a removed user and a former password](bugs/rebuild_forgets_user_changes.md)
 - [A rebuild replaced a segment with an empty one, and its intact disks then deleted it](bugs/rebuild_replaces_segment_with_empty_one.md)
 - [A rebuild of etcd revived a commit that a read had shown as absent](bugs/rebuild_revives_absent_commit.md)
+- [A rebuild took a controller's cut of an abandoned history](bugs/rebuild_takes_cut_of_abandoned_history.md)
 - [A refused rebuild ended every session of the running writer](bugs/refused_rebuild_ends_all_sessions.md)
 - [`backup status` reported LSNs that could not be restored](bugs/reported_earliest_lsn_is_refused.md)
 - [A restore to a time had commits that began later](bugs/restore_has_commits_after_target_time.md)

@@ -1,6 +1,7 @@
 #include "protocol/cuts.h"
 
 #include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include "protocol/record_count.h"
@@ -70,9 +71,9 @@ bool HaveSameCuts(const pb::VolumeEpoch& left, const pb::VolumeEpoch& right) {
            cut.opened_epoch() <= std::min(left.epoch(), right.epoch());
   };
   const auto list_shared_cuts = [&](const pb::VolumeEpoch& volume_epoch) {
-    std::vector<std::pair<uint32_t, uint64_t>> cuts;
+    std::vector<std::tuple<uint32_t, uint64_t, uint64_t>> cuts;
     for (const pb::Cut& cut : volume_epoch.cuts()) {
-      if (is_shared(cut)) cuts.emplace_back(cut.opened_epoch(), cut.last_lsn());
+      if (is_shared(cut)) cuts.emplace_back(cut.opened_epoch(), cut.last_lsn(), cut.id());
     }
     return cuts;
   };
