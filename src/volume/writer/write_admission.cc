@@ -17,6 +17,8 @@ constexpr int kStallTimeoutCount = 4;
 // Writes wait while the oldest pending batch is this many silence timeouts old. On slow storage, a bound on bytes alone
 // admits more than can become durable before its commits time out, and their retries then keep the queue full.
 constexpr int kMaxBacklogTimeoutCount = 2;
+// Of the threads that commit at one instant, for the bound on their unchecked redo.
+constexpr uint64_t kMaxThreadCount = 256;
 
 int64_t ClampBytes(size_t byte_count) { return static_cast<int64_t>(std::min<size_t>(byte_count, INT64_MAX / 2)); }
 
@@ -65,10 +67,16 @@ absl::Status WriteAdmission::CheckCommitSize(const RedoTransaction& transaction,
   };
   // The log nodes trim no part of an unfinished transaction, so it could never finish.
   if (byte_count > availability_.log_space_bytes) return refuse("log", availability_.log_space_bytes);
-  const uint64_t backlog_bytes = std::max<int64_t>(
-      ClampBytes(buffer_.GetAppendedBytes()) - (backlogs_.back().max_appended_bytes - max_backlog_bytes_), 0);
+  // Other threads may be between their check and their append.
+  const uint64_t start_bytes = std::max<uint64_t>(buffer_.GetAppendedBytes(), checked_end_bytes_);
+  const uint64_t backlog_bytes = std::max<int64_t>(ClampBytes(start_bytes) - recent_positions_[0].completed_bytes, 0);
   const uint64_t space_bytes = availability_.data_space_bytes - std::min(backlog_bytes, availability_.data_space_bytes);
-  return adds_data && byte_count > space_bytes ? refuse("storage", space_bytes) : absl::OkStatus();
+  const bool fits_beside_any_backlog =
+      start_bytes - recent_positions_[0].appended_bytes + byte_count <= availability_.data_space_bytes / 4;
+  if (adds_data && !fits_beside_any_backlog && byte_count > space_bytes) return refuse("storage", space_bytes);
+  checked_end_bytes_ = start_bytes + byte_count;
+  last_check_time_ = GetTime();
+  return absl::OkStatus();
 }
 
 absl::Status WriteAdmission::CheckWriteAvailability() {
@@ -168,7 +176,12 @@ void WriteAdmission::UpdateAvailability(Availability& availability, bool has_unf
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
   LimitBacklogToDiskSpace(availability.data_space_bytes);
-  max_unchecked_commit_bytes_ = std::min(availability.data_space_bytes / 4, availability.log_space_bytes);
+  max_unchecked_commit_bytes_ =
+      std::min(availability.data_space_bytes / 4 / kMaxThreadCount, availability.log_space_bytes);
+  std::shift_left(recent_positions_.begin(), recent_positions_.end(), 1);
+  recent_positions_.back() = {buffer_.GetAppendedBytes(), backlogs_.back().max_appended_bytes - max_backlog_bytes_};
+  // A caller need not append what it has checked.
+  if (now - last_check_time_ > options_.silence_timeout) checked_end_bytes_ = 0;
   // Full disks explain a stall, and another writer would not end it, unless its cut frees the log of a large commit.
   const bool is_exhausted = availability.space_level == pb::SPACE_EXHAUSTED;
   const std::deque<PendingBatch>& unreadable = backlogs_[kReadable].batches;

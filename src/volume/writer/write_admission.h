@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <mutex>
@@ -85,7 +86,7 @@ class WriteAdmission {
   alignas(64) std::atomic<bool> is_fast_admission_enabled_ = false;
   std::atomic<bool> is_refusing_ = false;
   std::atomic<bool> is_refusing_growth_ = false;
-  // A commit up to this size fits beside the largest backlog.
+  // Commits up to this size, one on each thread, fit beside the largest backlog.
   std::atomic<uint64_t> max_unchecked_commit_bytes_ = UINT64_MAX;
   // The least of the backlogs'.
   alignas(64) std::atomic<int64_t> max_appended_bytes_ = 0;
@@ -96,6 +97,15 @@ class WriteAdmission {
   // The byte limit of the last backlog: as configured, and as the disks allow now.
   int64_t configured_backlog_bytes_ = 0;
   int64_t max_backlog_bytes_ = 0;
+  // What RedoBuffer::GetAppendedBytes reaches once the commits that CheckCommitSize has examined are appended.
+  uint64_t checked_end_bytes_ = 0;
+  TimePoint last_check_time_;
+  // At the last calls of UpdateAvailability, oldest first. The nodes' reports of their space may lack any later redo.
+  struct Position {
+    uint64_t appended_bytes;
+    int64_t completed_bytes;
+  };
+  std::array<Position, 6> recent_positions_{};
   // Since when the backlog of kDistributed has exceeded a limit, or kNoDeadline.
   TimePoint distribution_limit_time_ = kNoDeadline;
   ConditionVariable admission_changed_;

@@ -21,6 +21,7 @@ CLIENT_COUNT = 4
 STALL_MEBIBYTES = 56
 MIN_STALL_MEBIBYTES = 8
 MAX_STALL_SECONDS = 18
+THROTTLE_SECONDS = 6
 TIMEOUT_SECONDS = 45
 # The longer silence_timeout lets a busy test machine reach max_undurable_redo within one stall.
 SETTINGS = [f"storage.disk_reserve={RESERVE_MEBIBYTES}MiB", "server.silence_timeout=20s"]
@@ -64,8 +65,13 @@ def find_fault(is_control):
             client.start()
         if not is_control:
             # A writer that knows the nodes' space admits less, so the stall then lasts for MAX_STALL_SECONDS.
-            wait_until(lambda: sum(commit_sizes) >> 20 >= STALL_MEBIBYTES, MAX_STALL_SECONDS)
-            require_condition("commits in the stall", lambda: sum(commit_sizes) >> 20 >= MIN_STALL_MEBIBYTES, 0)
+            if not wait_until(lambda: sum(commit_sizes) >> 20 >= STALL_MEBIBYTES, MAX_STALL_SECONDS - THROTTLE_SECONDS):
+                commit_count = len(commit_sizes)
+                wait_until(lambda: sum(commit_sizes) >> 20 >= STALL_MEBIBYTES, THROTTLE_SECONDS)
+                is_throttled = (len(commit_sizes) == commit_count and sum(commit_sizes) >> 20 >= MIN_STALL_MEBIBYTES
+                                and all(client.is_alive() for client in clients))
+                require_condition("enough commits in the stall, or a writer that holds all clients back",
+                                  lambda: is_throttled or sum(commit_sizes) >> 20 >= STALL_MEBIBYTES, 0)
             cluster.run_local("resume", *data_nodes)
         for client in clients:
             client.join()
