@@ -13,6 +13,7 @@
 #include "runtime/host/files.h"
 #include "runtime/host/machine.h"
 #include "runtime/system_environment.h"
+#include "storage/copy/manifest.h"
 #include "storage/disk_check.h"
 
 namespace hexad::cli {
@@ -47,10 +48,14 @@ void CheckOrSalvageDisk(Environment& environment, const ProcessConfig& node, boo
 // The node could not open a file that root has created in `directory`.
 void SwitchToOwner(const Path& directory) {
   if (geteuid() != 0) return;
+  struct stat directory_attributes = {};
+  const bool has_directory = stat(directory.c_str(), &directory_attributes) == 0;
+  // The directory may be a mount point that root owns, and that the node uses through its group.
   struct stat attributes = {};
-  if (stat(directory.c_str(), &attributes) != 0 ||
-      (attributes.st_uid != 0 &&
-       (setgroups(0, nullptr) != 0 || setgid(attributes.st_gid) != 0 || setuid(attributes.st_uid) != 0))) {
+  if (stat((directory / storage::kManifestFileName).c_str(), &attributes) != 0) attributes = directory_attributes;
+  if (!has_directory ||
+      (attributes.st_uid != 0 && (setgroups(1, &directory_attributes.st_gid) != 0 || setgid(attributes.st_gid) != 0 ||
+                                  setuid(attributes.st_uid) != 0))) {
     throw CommandError("cannot switch to the owner of {}: {}", directory.string(),
                        std::generic_category().message(errno));
   }

@@ -405,7 +405,9 @@ class Archiver::Components {
 
   void HandleWrittenEntry() {
     UpdateLineage();
-    unsaved_head_ = CreateBackupHead(options_.store_url, *archive_);
+    // Without any snapshot, this may be an empty directory in the store's place, which must not stop the other
+    // archivers.
+    if (!ListReplayableRanges(GetCatalog()).empty()) unsaved_head_ = CreateBackupHead(options_.store_url, *archive_);
     if (archive_->GetLastEntry().begins_history()) {
       RecordProbe("backup.history_begun");
       spdlog::warn("the cluster has been rolled back, so its backup continues after a gap, with new snapshots");
