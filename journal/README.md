@@ -99,6 +99,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Caches that survive a failover, a pause and a large commit](decisions/warm_failover.md)
 - [Workloads other than the plain ledger](decisions/workloads.md)
 - [Differential tests of features in combination](decisions/feature_interaction_tests.md)
+- [What the fixes of 0.4.0 cost](decisions/cost_of_0_4_0.md)
 
 ## Bugs
 
@@ -117,6 +118,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A missing log object stopped the backup for good](bugs/missing_log_object_stops_backup.md)
 - [`hexad node remove` succeeded for a node with copies while etcd awaited its rebuild](bugs/node_remove_succeeds_before_rebuild.md)
 - [One controller without the (backup) table silenced the backup alert](bugs/one_controller_silences_backup_alert.md)
+- [One controller without the store's mount stopped the other archivers](bugs/one_empty_store_stops_all_archivers.md)
+- [The manual said that an outage does not count towards the retention](bugs/outage_expires_backup.md)
 - [A rebuild of etcd brought back a removed user and a former password](bugs/rebuild_forgets_user_changes.md)
 - [A rebuild replaced a segment with an empty one, and its intact disks then deleted it](bugs/rebuild_replaces_segment_with_empty_one.md)
 - [A rebuild of etcd revived a commit that a read had shown as absent](bugs/rebuild_revives_absent_commit.md)
@@ -207,6 +210,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`certificates revoke` of an etcd member refused an empty password after the revocation](bugs/revoke_checks_secrets_after_revocation.md)
 - [A revoked certificate kept its open connections, and proxies accepted it](bugs/revoked_writer_keeps_committing.md)
 - [A node could not start after root had salvaged its disk](bugs/salvage_as_root_blocks_node_start.md)
+- [A salvage by root still blocked the start if root owned the data directory](bugs/salvage_of_group_directory_blocks_start.md)
 - [A server reserves no descriptors for the storage nodes](bugs/server_reserves_no_descriptors_for_nodes.md)
 - [A process at its task limit aborted, exited or hung](bugs/task_limit_aborts_process_without_etcd.md)
 - [An outdated `init` in a copy of the cluster directory blocked the listed successor](bugs/undone_init_blocks_listed_successor.md)
@@ -329,6 +333,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A deleted row hid another row with the same key hash](bugs/colliding_key_hides_row_from_update.md)
 - [A commit restarted once for each reused page](bugs/commit_restarts_for_each_reused_page.md)
 - [A valid commit waited for the cache with no timeout](bugs/commit_waits_for_cache_without_limit.md)
+- [Concurrent commits exhausted the data nodes](bugs/concurrent_commits_exhaust_data_nodes.md)
 - [A deadlock with CREATE INDEX CONCURRENTLY was not detected](bugs/concurrent_index_deadlock_is_not_detected.md)
 - [CREATE INDEX CONCURRENTLY never got its lock](bugs/concurrent_index_never_gets_its_lock.md)
 - [CREATE UNIQUE INDEX CONCURRENTLY reported a false duplicate](bugs/concurrent_index_reports_false_duplicate.md)

@@ -197,7 +197,8 @@ def test_logs_hold_no_secrets_or_row_values(cluster):
     assert [text for text in [*secrets, "confidential", "SCRAM-SHA-256$", "PRIVATE KEY"] if text in logs] == []
 
 
-def test_metrics_and_alert_rules(cluster):
+def test_metrics_and_alert_rules(create_cluster, tmp_path):
+    cluster = create_cluster(backup=f"file://{tmp_path}/store")
     cluster.wait_until_healthy()
     exported_names = set()
     for name in set(cluster.list_names()) - set(cluster.list_names("etcd")):

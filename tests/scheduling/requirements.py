@@ -16,7 +16,8 @@ DISK_PATTERN = re.compile(r"^tests/promises/|test_case\[disks/|test_(crash_recov
 HEAVY_PATTERN = re.compile(r"test_promises_hold_under_faults|test_bundle_measures|test_scenario_reports")
 # These must move tens or hundreds of MiB within a wall-clock limit, so they run only while no heavy test does.
 TIMED_PATTERN = re.compile(r"blocks_urgent_repair|silent_replica|fill_disks_behind|during_catch_up|"
-                           r"old_snapshot_stalls|each_reused_page|oversized_commit_ignores|waits_for_cache_without")
+                           r"old_snapshot_stalls|each_reused_page|oversized_commit_ignores|waits_for_cache_without|"
+                           r"writers_outpace|pinned_snapshots_block|page_reads_scan|wide_cells_exceed")
 
 HEAVY_CORE_COUNT = 3.0
 CLUSTER_CORE_COUNT = 0.7

@@ -9,7 +9,7 @@ import threading
 import time
 
 from cases.sql.harness import SYNC, Fault, encode_bind, encode_execute, encode_parse, run_case
-from cases.support.script import check_setup
+from cases.support.script import check_setup, pause_process
 
 REPLY_TIMEOUT_SECONDS = 3
 
@@ -27,7 +27,7 @@ def check_read(cluster, is_control):
 
     pids = [cluster.get_pid(node) for node in cluster.list_names("storage")]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
     results = []
 
     def delete_card(number):

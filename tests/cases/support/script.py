@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 import traceback
+from pathlib import Path
 
 from integration.harness.cluster_directory import SetupError
 
@@ -44,6 +45,19 @@ def require_condition(description, predicate, timeout_seconds=60):
     if result := wait_until(predicate, timeout_seconds):
         return result
     raise SetupError(f"expected {description} within timeout_seconds={timeout_seconds}")
+
+
+def pause_process(pid):
+    """SIGSTOP reaches one thread first, and the others run until that one has been scheduled."""
+    def is_stopped(thread_directory):
+        try:
+            return (thread_directory / "stat").read_text().rpartition(")")[2].split()[0] == "T"
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    os.kill(pid, signal.SIGSTOP)
+    check_setup(wait_until(lambda: all(map(is_stopped, Path(f"/proc/{pid}/task").iterdir())), interval=0.002),
+                f"process {pid} has not stopped")
 
 
 def check_setup(condition, message):

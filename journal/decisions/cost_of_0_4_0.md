@@ -1,0 +1,17 @@
+# What the fixes of 0.4.0 cost
+
+Commit f459dd9e against c19c3e76, both built with a profile, on 32 AMD EPYC cores with nothing else running. Each figure is the median and the range of
+four alternating runs of `scripts/bench capacity foreign-key --no-peer --duration 5`.
+
+| Row changes/s | c19c3e76 | f459dd9e | Ratio | Writer's CPU for each, ratio |
+|---|---|---|---|---|
+| Capacity | 766k (609k to 795k) | 772k (737k to 808k) | 1.01 | 0.99 |
+| Capacity, 256 x 8 | 1,405k (1,230k to 1,480k) | 1,380k (1,150k to 1,470k) | 0.98 | 1.02 |
+| The same without reads | 1,500k (811k to 1,900k) | 1,490k (1,010k to 1,850k) | 0.99 | 1.02 |
+| Zipf ledger, no foreign key | 854k (834k to 855k) | 846k (838k to 853k) | 0.99 | 1.02 |
+| With a foreign key | 871k (842k to 884k) | 860k (853k to 867k) | 0.99 | 1.06 |
+
+Every median lies within the older commit's range. The run without reads is too noisy to compare. With a foreign key the writer's CPU has probably risen:
+three of the four older runs took 8.3 to 8.8 us, and all newer ones 9.0 to 9.4 us.
+
+Each bug's entry has its costs in availability and format.
