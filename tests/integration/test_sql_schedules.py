@@ -52,6 +52,10 @@ def get_sql_state(outcome):
     return outcome.sql_state if isinstance(outcome, Response) else None
 
 
+def has_matched_no_row(outcome):
+    return isinstance(outcome, Response) and outcome.sql_state is None and outcome.command_tag.endswith(" 0")
+
+
 def collect_keys(rows):
     return {(column, int(value)) for row in rows for column, value in zip(("id", "tag"), row) if value is not None}
 
@@ -275,6 +279,7 @@ class Schedule:
                 is_permitted = self.schema.has_primary_key and session.has_missed_id_change
                 if self.skips_snapshot(statement):
                     is_permitted &= ("id", statement.single_id) in self.fetch_committed_keys()
+                    is_permitted &= has_matched_no_row(expected)
                 return (index, "changed primary key") if is_permitted else None
             erased_keys = session.snapshot_keys - self.fetch_committed_keys()
             return (index, "reused key") if self.list_unique_keys(statement) & erased_keys else None

@@ -126,6 +126,7 @@ void ArchivedCluster::RunLoad(Duration duration) {
 }
 
 void ArchivedCluster::SetClockOffset(Machine& machine, Duration offset) {
+  has_clock_skew_ |= offset != 0s;
   if (std::exchange(machine.GetOptions().wall_clock_offset, offset) != offset) machine.Restart();
 }
 
@@ -174,15 +175,18 @@ PageContents ArchivedCluster::ComputePages(Lsn lsn) {
 }
 
 void ArchivedCluster::CheckTime(const pb::Catalog& catalog, int64_t time_us, Lsn lsn) {
-  // A later writer whose clock is behind gives the same times to other commits.
-  uint64_t end_lsn = UINT64_MAX;
-  if (std::ranges::any_of(samples_, [](const Sample& each) { return each.writer_time_us != each.true_time_us; })) {
-    const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
-    end_lsn =
-        std::ranges::find_if(ranges, [&](const auto& range) { return range.last.lsn() >= lsn.GetValue(); })->last.lsn();
-  }
+  const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
+  // A later writer whose clock is behind gives earlier times to later commits. Those have no range, or one that ends
+  // before `time_us`.
+  const auto is_exempt = [&](const Sample& sample) {
+    if (!has_clock_skew_) return false;
+    const uint64_t sample_lsn = sample.durable_lsn.GetValue();
+    const auto range = std::ranges::find_if(
+        ranges, [&](const auto& each) { return each.first.lsn() <= sample_lsn && sample_lsn <= each.last.lsn(); });
+    return range == ranges.end() || (range->first.lsn() > lsn.GetValue() && range->last.time_us() < time_us);
+  };
   for (const Sample& sample : samples_) {
-    HEXAD_CHECK(sample.writer_time_us > time_us || sample.durable_lsn <= lsn || sample.durable_lsn.GetValue() > end_lsn,
+    HEXAD_CHECK(sample.writer_time_us > time_us || sample.durable_lsn <= lsn || is_exempt(sample),
                 "the restore to {} ends at LSN {}, but {} was durable", backup::FormatTime(time_us), lsn,
                 sample.durable_lsn);
   }
@@ -195,8 +199,9 @@ void ArchivedCluster::CheckTime(const pb::Catalog& catalog, int64_t time_us, Lsn
 void ArchivedCluster::CheckHorizon(const pb::Catalog& catalog) {
   const Lsn horizon = Lsn::FromValue(backup::FindHorizon(catalog).lsn());
   // A jump of a clock may use the time that the collector has not counted, and the monotonic clocks drift.
-  const Duration min_age =
-      options_.retention - std::min(options_.retention / 8, options_.max_collection_period) - 100ms;
+  const Duration tolerance =
+      has_clock_skew_ ? std::min(options_.retention / 8, options_.max_collection_period) + 100ms : Duration();
+  const Duration min_age = options_.retention - tolerance;
   for (const Sample& sample : samples_) {
     HEXAD_CHECK(sample.durable_lsn >= horizon || (GetWallTimeUs() - sample.true_time_us) * 1us >= min_age,
                 "LSN {} has expired, and was the durable one at {}", sample.durable_lsn,
@@ -237,6 +242,7 @@ void ArchivedCluster::CheckRandomRestores(size_t count) {
   CheckHorizon(catalog);
   std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
   HEXAD_CHECK(!ranges.empty(), "the backup has no restorable point");
+  HEXAD_CHECK(has_clock_skew_ || backup::ListTimeOverlaps(ranges).empty(), "ranges overlap in time without clock skew");
   const auto check_target = [&](const backup::RestorableRange& range, const backup::RestoreTarget& target) {
     absl::StatusOr<ExpectedRestore> restore = CheckRestore(target);
     if (restore.ok()) return restore;
@@ -249,11 +255,13 @@ void ArchivedCluster::CheckRandomRestores(size_t count) {
     const auto has_target = [&](const auto& overlap) {
       return target.time_us && overlap.first <= *target.time_us && *target.time_us <= overlap.second;
     };
-    HEXAD_CHECK(
-        is_expired || std::ranges::any_of(backup::ListTimeOverlaps(ranges), has_target) ||
-            std::ranges::any_of(backup::ListTimeOverlaps(backup::ListRestorableRanges(current_catalog)), has_target),
-        "cannot restore to {} or LSN {}: {}", backup::FormatTime(target.time_us.value_or(0)),
-        target.lsn.value_or(Lsn()), GetMessage(restore.status()));
+    const bool is_ambiguous =
+        has_clock_skew_ && absl::IsOutOfRange(restore.status()) &&
+        (std::ranges::any_of(backup::ListTimeOverlaps(ranges), has_target) ||
+         std::ranges::any_of(backup::ListTimeOverlaps(backup::ListRestorableRanges(current_catalog)), has_target));
+    HEXAD_CHECK(is_expired || is_ambiguous, "cannot restore to {} or LSN {}: {}",
+                backup::FormatTime(target.time_us.value_or(0)), target.lsn.value_or(Lsn()),
+                GetMessage(restore.status()));
     return restore;
   };
   const auto check_lsn = [&](const backup::RestorableRange& range, uint64_t lsn) {

@@ -51,7 +51,7 @@ class ArchivedCluster {
   void Run(const std::function<void()>& script);
   void RunLoad(Duration duration);
   // Restarts the machine with a wall clock that is wrong by `offset`.
-  static void SetClockOffset(Machine& machine, Duration offset);
+  void SetClockOffset(Machine& machine, Duration offset);
   // Kills the writer once it has acknowledged commits that no other server or archiver has received.
   void FailOverToLaggingReplica();
   // Until the time of the call is restorable, and the store lacks no object. The writer's clock must be right.
@@ -64,7 +64,7 @@ class ArchivedCluster {
   // target's time. Returns the error of a backup that does not give one.
   absl::StatusOr<ExpectedRestore> CheckRestore(const backup::RestoreTarget& target);
   // The same for both ends of each restorable range, and for `count` random times and LSNs. None may fail,
-  // unless it has expired or is reported as ambiguous. Nothing may have expired early.
+  // unless it has expired or clock skew has made it ambiguous. Nothing may have expired early.
   void CheckRandomRestores(size_t count);
 
  private:
@@ -76,6 +76,8 @@ class ArchivedCluster {
   backup::ArchiverOptions options_;
   SimulatedObjectStore& store_;
   bool are_archivers_enabled_ = true;
+  // SetClockOffset has ever set a nonzero offset.
+  bool has_clock_skew_ = false;
   std::unique_ptr<SimulatedCluster> cluster_;
   std::unique_ptr<ClusterOperator> operator_;
   // Of each controller's latest process.

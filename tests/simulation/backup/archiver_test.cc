@@ -529,7 +529,7 @@ TEST_P(WrongClockTest, TimeOfARightClockRestoresExactlyOrIsReportedAsAmbiguous) 
     const auto set_offsets = [&](Duration offset) {
       for (const Machines& machines : {GetCluster().GetControllers(), GetCluster().GetServers()}) {
         for (Machine* machine : machines) {
-          ArchivedCluster::SetClockOffset(*machine, offset);
+          source->SetClockOffset(*machine, offset);
           source->GetOperator().RequireCommit();
           Sleep(300ms);
         }

@@ -60,13 +60,13 @@ bool InjectBackupFaults(Random& random, ArchivedCluster& source, SimulatedObject
     } else {
       const Duration offset = random.DrawChoice<Duration>({300ms, 3s, 30min, 8 * 24h}) * random.DrawChoice({-1, 1});
       for (Machine* machine : machines) {
-        if (machine == writer || random.DrawBoolean(0.7)) ArchivedCluster::SetClockOffset(*machine, offset);
+        if (machine == writer || random.DrawBoolean(0.7)) source.SetClockOffset(*machine, offset);
       }
     }
     source.GetOperator().RequireCommit();
     source.RunLoad(random.DrawDuration(100ms, 2s));
   }
-  for (Machine* machine : machines) ArchivedCluster::SetClockOffset(*machine, 0s);
+  for (Machine* machine : machines) source.SetClockOffset(*machine, 0s);
   source.GetOperator().RequireCommit();
   // Until then, a time from a clock that was ahead could pass for a current one.
   Sleep(3s);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "protocol/partial_page.h"
@@ -61,9 +62,12 @@ void ShadowLog::ReadCuts() {
   if (!view.ok() || !view->volume) return;
   const pb::VolumeEpoch& volume_epoch = view->volume->volume_epoch();
   // A rebuild of etcd may lose a cut under which no server has read or written. Any other must stay in effect.
-  std::erase_if(cuts_, [&](const auto& cut) {
-    return cut.first > std::max(last_used_epoch_, volume_epoch.pruned_epoch()) && cut.first <= volume_epoch.epoch();
-  });
+  const metadata::Generation generation = metadata::GetGeneration(view->revision);
+  if (std::exchange(generation_, generation) != generation) {
+    std::erase_if(cuts_, [&](const auto& cut) {
+      return cut.first > std::max(last_used_epoch_, volume_epoch.pruned_epoch()) && cut.first <= volume_epoch.epoch();
+    });
+  }
   for (const pb::Cut& cut : volume_epoch.cuts()) {
     cuts_[cut.opened_epoch()] = Lsn::FromValue(cut.last_lsn());
   }

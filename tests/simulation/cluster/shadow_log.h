@@ -6,6 +6,7 @@
 
 #include "absl/status/status.h"
 #include "metadata/cluster_store.h"
+#include "metadata/generation_store.h"
 #include "protocol/redo_record.h"
 
 namespace hexad::simulation {
@@ -46,6 +47,8 @@ class ShadowLog {
   std::map<Epoch, Lsn> cuts_;
   // The highest in which a server has appended a record, or a page has been computed.
   Epoch last_used_epoch_ = 0;
+  // That of etcd when ReadCuts last found a volume record.
+  metadata::Generation generation_ = 0;
 };
 
 // DataLoss unless `actual`, which may be partial, agrees with the whole page `expected` in all that it has.

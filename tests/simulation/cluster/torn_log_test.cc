@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "simulation/cluster/page_engine.h"
 #include "simulation/cluster/scripted_scenario.h"
@@ -206,10 +207,25 @@ TEST(TornLogTest, ReplicaAndCopyAheadOfTheOpenLogAreRebuilt) {
 
     // The sixth disk has materialized the commit. Its node reports the loss, and keeps the disk for the operator.
     Machine& holder = scenario.GetMachine(current_copy.node());
+    const auto read_page_files = [&] {
+      std::map<std::string, std::string> contents_by_name;
+      for (const auto& [name, image] : holder.GetDisk().TakeSnapshot()) {
+        if (!name.starts_with(fmt::format("pages-{:016x}", current_copy.id()))) continue;
+        for (const auto& [index, block] : image.blocks) {
+          if (block != nullptr) contents_by_name[name].append(block->data(), block->size());
+        }
+      }
+      return contents_by_name;
+    };
+    const std::map<std::string, std::string> page_files = read_page_files();
+    ASSERT_FALSE(page_files.empty());
     scenario.AllowExit(holder, [] {});
     Scenario::StartStoppedMachines(scenario.GetMachines());
     ASSERT_TRUE(WaitUntil([&] { return !holder.IsRunning(); }, 10s));
     EXPECT_NE(holder.GetExitReason().find("acknowledged commits have been lost"), std::string::npos);
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.lost_commits_found"), 1);
+    EXPECT_EQ(scenario.GetSimulator().GetProbeCount("storage.copy_diverged"), 0);
+    EXPECT_TRUE(read_page_files() == page_files) << "the node has changed the page files that have the lost commit";
     holder.GetDisk().Wipe();
     holder.Restart();
     scenario.GetOperator().RequireRedundancy();
