@@ -15,5 +15,5 @@ hexad_add_library(protocol
     read_batch.cc
     redo_operations.cc
     slotted_page.cc
-  PROTOS cluster.proto distribution.proto proxy.proto server.proto storage.proto
+  PROTOS cluster.proto distribution.proto proxy.proto read_relay.proto server.proto storage.proto
   LIBRARIES hexad_runtime PkgConfig::ISAL PkgConfig::LZ4 protobuf::libprotobuf)

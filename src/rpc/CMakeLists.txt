@@ -2,6 +2,8 @@ hexad_add_library(rpc
   SOURCES
     authorization.cc
     channel.cc
+    read_relay_client.cc
+    read_relay_server.cc
     reconnect_policy.cc
     relay_client.cc
     relay_format.cc

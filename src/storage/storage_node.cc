@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "rpc/read_relay_server.h"
 #include "rpc/relay_server.h"
 #include "runtime/fiber.h"
 #include "storage/copy/chunk_indexer.h"
@@ -97,6 +98,7 @@ class StorageNode::Components {
     server_.HandleStreams<pb::OpenRelay>([this](const pb::OpenRelay& request, Channel& channel) {
       return ServeRelay(environment_.GetNetwork(), request, channel);
     });
+    server_.HandleStreams<pb::OpenReadRelay>(std::bind_front(&ServeReadRelay, std::ref(environment_.GetNetwork())));
     const std::string& address = options_.listen_address.empty() ? options_.address : options_.listen_address;
     HEXAD_RETURN_IF_ERROR(server_.Listen(environment_.GetNetwork(), address));
     spdlog::info("storage node {} listens on {} with {} copies, in epoch {}", options_.name, address,

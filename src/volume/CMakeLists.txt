@@ -35,6 +35,7 @@ hexad_add_library(volume
     reader/pending_reads.cc
     reader/read_relays.cc
     reader/read_targets.cc
+    reader/site_selector.cc
     relay_assignment.cc
   replica/forwarding_tree.cc
     replica/log_prefetcher.cc

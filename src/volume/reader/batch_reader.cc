@@ -29,8 +29,14 @@ constexpr Duration kMaxBatchInterval = 2ms;
 // A request costs a node and the server far more than a read does. So a batch for many nodes is followed by a longer
 // interval, which limits the requests to one in this time, up to a few round trips.
 constexpr Duration kRequestInterval = 50us;
+// The same for a request within a relay's message, and for such a message. Only the larger of the two sums counts.
+constexpr Duration kRelayedRequestInterval = 20us;
+constexpr Duration kRelayMessageInterval = 150us;
 constexpr int kMaxRoundTripsPerInterval = 2;
 constexpr Duration kMaxWideBatchInterval = 8ms;
+// A reply waits at its relay for the others of its message for half of the median latency, within these limits.
+constexpr Duration kMinReplyDelay = 100us;
+constexpr Duration kMaxReplyDelay = 3ms;
 // Overdue requests that exceed the budget of hedges are examined at least this often.
 constexpr Duration kHedgeCheckPeriod = 2ms;
 // As a Request's `earlier_attempt_count`: it duplicates reads only to measure its node, and is not hedged.
@@ -79,7 +85,8 @@ BatchReader::BatchReader(VolumeState& state, ReadCounters& counters, MemberLooku
       counters_(counters),
       get_members_at_(std::move(get_members_at)),
       selector_(state.options.site),
-      relays_(state.environment.GetNetwork(), state.topology, state.options.silence_timeout) {}
+      relays_(state.environment.GetNetwork(), state.topology, state.options, kRequestTimeout),
+      sites_(state.options.site) {}
 
 void BatchReader::StartRead(PageId page_id, const std::optional<CellQuery>& query, Lsn min_snapshot, Page& page,
                             Volume::ReadCallback callback) {
@@ -131,14 +138,14 @@ void BatchReader::Run() {
       continue;
     }
     // A lone read takes no extra hop.
-    const auto request_count = static_cast<int64_t>(
-        SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count));
+    const Duration message_interval =
+        SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count);
     std::unique_lock lock = LockWithSpinning(mutex_);
     is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
     const Duration latency = selector_.GetMedianLatency();
-    const Duration interval = std::max(
-        std::clamp<Duration>(latency / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval),
-        std::min({request_count * kRequestInterval, kMaxRoundTripsPerInterval * latency, kMaxWideBatchInterval}));
+    const Duration interval =
+        std::max(std::clamp<Duration>(latency / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval),
+                 std::min({message_interval, kMaxRoundTripsPerInterval * latency, kMaxWideBatchInterval}));
     lock.unlock();
     if (is_paced) {
       SleepUntil(start_time + interval);
@@ -192,7 +199,7 @@ const SegmentTargets* BatchReader::FindSegmentTargets(SegmentId segment, Lsn req
     const auto [route, members, complete_members] = FindCandidates(segment, 0, required_scl);
     if (route == nullptr || segment == kLogSegment) return nullptr;
     if (segment >= segment_targets_.size()) segment_targets_.resize(size_t{segment} + 1);
-    segment_targets_[segment].AssignMembers(*route, members & complete_members, state_.options.site, now);
+    segment_targets_[segment].AssignMembers(*route, members & complete_members, sites_, now);
   }
   return &segment_targets_[segment];
 }
@@ -228,7 +235,7 @@ void BatchReader::AddRead(Batch& batch, Read read, const ReadTarget& target, Lsn
   request->reads.push_back(std::move(read));
 }
 
-size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
+Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   Batch batch{.read_count = reads.size()};
   for (const Read& read : reads) batch.snapshot = std::max(batch.snapshot, read.min_snapshot);
   if (IsBugInjected("early_batch_position") && !reads.empty()) batch.snapshot = reads.front().min_snapshot;
@@ -241,10 +248,15 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
 
   const TimePoint now = GetTime();
   std::vector<ReadDelivery> failures;
+  SiteOrder site_order{};
+  Duration max_reply_delay{};
   if (uses_relays) {
     const size_t node_count = state_.topology.GetNodeCount();
-    const std::unique_lock lock = LockWithSpinning(mutex_);
+    std::unique_lock lock = LockWithSpinning(mutex_);
     selector_.ClassifyNodes(node_count, now, node_states_);
+    max_reply_delay = std::clamp(selector_.GetMedianLatency() / 2, kMinReplyDelay, kMaxReplyDelay);
+    lock.unlock();
+    site_order = sites_.OrderSites(node_states_, now);
   }
   size_t first_attempt_count = 0;
   for (auto next = order.begin(); next != order.end();) {
@@ -259,7 +271,7 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       const ReadTarget* const known_target =
           targets == nullptr || attempt_count >= kMaxAttemptCount - 1
               ? nullptr
-              : targets->ChooseTarget(read.page_id.index, read.asked_members, node_states_);
+              : targets->ChooseTarget(read.page_id.index, read.asked_members, site_order, node_states_);
       ReadTarget target = known_target == nullptr ? ReadTarget() : *known_target;
       if (target.node == nullptr && attempt_count < kMaxAttemptCount) {
         if (!first_choices || attempt_count > 0) first_choices = SelectMembers(read, required_scl, now);
@@ -276,7 +288,7 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       first_attempt_count += attempt_count == 0 ? 1 : 0;
       // Sent directly, each read of an overdue request would take a message of its own. But its relay may be the cause.
       const Node* const previous_node = std::exchange(read.asked_node, target.node);
-      if (uses_relays && attempt_count == 1 && previous_node->relay_group_index != target.node->relay_group_index) {
+      if (uses_relays && attempt_count == 1 && !relays_.IsSameGroup(*previous_node, *target.node)) {
         attempt_count = 0;
       }
       if (targets != nullptr && next->second % kReadsPerProbe == 0) {
@@ -290,12 +302,16 @@ size_t BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   }
   counters_.read_count += first_attempt_count;
   if (!batch.requests.empty()) typical_read_count_ = std::max<size_t>(reads.size() / batch.requests.size(), 1);
+  int64_t relayed_count = 0;
   for (const RequestPointer& request : batch.requests) {
-    SendRequest(request, batch.snapshot, uses_relays && request->earlier_attempt_count <= 0);
+    const bool is_relayed = uses_relays && request->earlier_attempt_count <= 0;
+    relayed_count += is_relayed ? 1 : 0;
+    SendRequest(request, batch.snapshot, is_relayed);
   }
-  relays_.SendCalls();
+  const auto message_count = static_cast<int64_t>(relays_.SendCalls(max_reply_delay));
   DeliverReads(failures);
-  return batch.requests.size();
+  return (std::ssize(batch.requests) - relayed_count) * kRequestInterval +
+         std::max(relayed_count * kRelayedRequestInterval, message_count * kRelayMessageInterval);
 }
 
 void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed) {
@@ -310,12 +326,12 @@ void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool 
   lock.unlock();
   const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
   sent_requests_.emplace(request->start_time + (is_last_attempt ? kLastAttemptTimeout : hedge_delay), request);
-  const TimePoint deadline = request->start_time + kRequestTimeout;
   auto handle_reply = [this, request](const absl::StatusOr<std::string_view>& body) { HandleReply(*request, body); };
   if (is_relayed) {
-    relays_.QueueCall(*request->node, request->message, deadline, std::move(handle_reply));
+    relays_.QueueCall(*request->node, request->message.SerializeAsString(), std::move(handle_reply));
   } else {
-    request->node->GetClient()->StartCall(request->message, deadline, std::move(handle_reply));
+    request->node->GetClient()->StartCall(request->message, request->start_time + kRequestTimeout,
+                                          std::move(handle_reply));
   }
 }
 

@@ -21,8 +21,8 @@ namespace hexad::volume {
 
 // Serves Volume::StartRead with one request to each node for all the reads of an interval, and with no fiber or timer
 // for a read. The reads that a request leaves unanswered, or has not answered in time, join the next batch and go to
-// other copies. Under load, a large cluster's first two attempts go through relays, and to the own site unless its
-// nodes are slow. Only a read's first result counts. Thread-safe. See journal/decisions/cell_reads.md.
+// other copies. Under load, a large cluster's first two attempts go through relays, to one site for each batch. Only a
+// read's first result counts. Thread-safe. See journal/decisions/cell_reads.md.
 class BatchReader {
  public:
   // Returns the members that are known to have reached an LSN, or all members.
@@ -75,8 +75,8 @@ class BatchReader {
   // Leaves `reads` empty.
   void QueueReads(std::vector<Read>& reads);
 
-  // Only from Run. Returns the number of requests.
-  size_t SendBatch(std::vector<Read>& reads, bool uses_relays);
+  // Only from Run. Returns the time that its messages count for in the interval.
+  Duration SendBatch(std::vector<Read>& reads, bool uses_relays);
   // The segment's full voters besides `asked_members`, and those of all members that are known to be complete.
   Candidates FindCandidates(SegmentId segment, MemberSet asked_members, Lsn required_scl) const;
   // Null if the segment is unknown.
@@ -113,6 +113,7 @@ class BatchReader {
   // Overdue requests that wait for CopySelector::MayHedge, in that order. Only for Run, like the members below.
   std::deque<std::weak_ptr<Request>> unhedged_requests_;
   ReadRelays relays_;
+  SiteSelector sites_;
   // By segment.
   std::vector<SegmentTargets> segment_targets_;
   // As of the current batch. See CopySelector::ClassifyNodes.

@@ -113,7 +113,8 @@ void CopySelector::ClassifyNodes(size_t node_count, TimePoint now, std::vector<N
     const bool is_failing = now < load.avoid_until;
     states.push_back({.is_avoided = is_slow || is_failing || load.overdue_count > 0,
                       .needs_probe = hedge_budget_ > kMinProbeBudget && load.outstanding_count == 0 && !is_failing &&
-                                     now >= load.progress_time + (is_slow ? kAvoidedNodeProbePeriod : kProbePeriod)});
+                                     now >= load.progress_time + (is_slow ? kAvoidedNodeProbePeriod : kProbePeriod),
+                      .expected_delay = load.expected_delay});
   }
 }
 

@@ -14,6 +14,8 @@ struct NodeState {
   bool is_avoided = false;
   // Its latency should be measured, with a duplicate of a read that another node gets too.
   bool needs_probe = false;
+  // Zero until it has been measured.
+  Duration expected_delay{};
 };
 
 // Chooses the copy for a read: one of the quickest that are likely to have the page, and if possible the same one each

@@ -1,48 +1,60 @@
 #pragma once
 
 #include <deque>
-#include <memory>
+#include <map>
+#include <string>
+#include <tuple>
 #include <vector>
 
-#include "rpc/rpc_client.h"
+#include "rpc/read_relay_client.h"
 #include "volume/topology.h"
-#include "volume/writer/relay_group.h"
+#include "volume/volume_options.h"
 
 namespace hexad::volume {
 
-// Carries calls to storage nodes through one relay for each relay group, so that a batch of reads costs the server one
-// message for each group and not one for each node. These connections are separate from those of the append streams,
-// which replies must not delay. For one fiber, and never destroyed.
+// Carries reads to storage nodes through one relay for each read group, so that a batch costs the server one message
+// for each group and not one for each node. The nodes of a host with several form a group, so that the relay's hop does
+// not cross the network. The others are in their relay groups. For one fiber, and never destroyed. See
+// journal/decisions/read_relays.md.
 class ReadRelays {
  public:
-  ReadRelays(Network& network, const Topology& topology, Duration silence_timeout);
-  ~ReadRelays();
+  ReadRelays(Network& network, const Topology& topology, const VolumeOptions& options, Duration call_timeout)
+      : network_(network), topology_(topology), options_(options), call_timeout_(call_timeout) {}
 
-  // As RpcClient::StartCall, once SendCalls has run. `request` must live until `callback` runs. A call fails with
-  // Unavailable while the node's group has no relay.
-  void QueueCall(const Node& node, const google::protobuf::MessageLite& request, TimePoint deadline,
-                 RpcClient::Callback callback);
-  void SendCalls();
+  // As RpcClient::StartCall, once SendCalls has run. A call fails with Unavailable while the node's group has no relay.
+  void QueueCall(const Node& node, std::string request, RpcClient::Callback callback);
+  // A node's reply may wait at its relay for `max_reply_delay`. Returns the number of messages.
+  size_t SendCalls(Duration max_reply_delay);
+
+  [[nodiscard]] bool IsSameGroup(const Node& first, const Node& second);
 
  private:
-  class RelayedNode;
-  struct Call {
-    RpcClient* client;
-    const google::protobuf::MessageLite* request;
-    TimePoint deadline;
-    RpcClient::Callback callback;
+  struct Group {
+    EventLoop& loop;
+    ReadRelayClient client;
+    std::vector<ReadRelayClient::Call> queued_calls = {};
   };
+  struct Member {
+    Group* group = nullptr;
+    std::string address;
+  };
+  // The site, and either a host or a Node::relay_group_index.
+  using GroupKey = std::tuple<std::string, std::string, size_t>;
+
+  const Member& GetMember(const Node& node);
+  // Follows the nodes' addresses.
+  void AssignGroups();
+  Group& GetOrAddGroup(const GroupKey& key);
 
   Network& network_;
   const Topology& topology_;
-  const std::vector<EventLoop*> loops_;
-  const Duration silence_timeout_;
-  // By Node::relay_group_index.
-  std::deque<RelayGroup> groups_;
-  // By Node::index, with gaps.
-  std::vector<std::unique_ptr<RelayedNode>> nodes_;
-  // For each of `loops_`.
-  std::vector<std::vector<Call>> queued_calls_;
+  const VolumeOptions& options_;
+  const Duration call_timeout_;
+  std::deque<Group> groups_;
+  std::map<GroupKey, Group*> groups_by_key_;
+  // By Node::index.
+  std::vector<Member> members_;
+  TimePoint assignment_time_;
 };
 
 }  // namespace hexad::volume

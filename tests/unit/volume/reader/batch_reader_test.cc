@@ -8,7 +8,7 @@
 
 #include "protocol/redo_operations.h"
 #include "protocol/storage.pb.h"
-#include "rpc/relay_server.h"
+#include "rpc/read_relay_server.h"
 #include "rpc/rpc_server.h"
 #include "simulation/simulator.h"
 
@@ -52,7 +52,7 @@ class BatchReaderTest : public testing::Test {
         RpcServer server;
         server.HandleCalls<pb::ReadBatchRequest, pb::ReadBatchReply>(
             std::bind_front(&BatchReaderTest::HandleRequest, this, node.name()));
-        server.HandleStreams<pb::OpenRelay>(std::bind_front(&ServeRelay, std::ref(environment.GetNetwork())));
+        server.HandleStreams<pb::OpenReadRelay>(std::bind_front(&ServeReadRelay, std::ref(environment.GetNetwork())));
         EXPECT_TRUE(server.Listen(environment.GetNetwork(), node.address()).ok());
         simulation::SleepForever();
       });

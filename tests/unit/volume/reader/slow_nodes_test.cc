@@ -5,7 +5,7 @@
 
 #include "protocol/redo_operations.h"
 #include "protocol/storage.pb.h"
-#include "rpc/relay_server.h"
+#include "rpc/read_relay_server.h"
 #include "rpc/rpc_server.h"
 #include "simulation/simulator.h"
 #include "volume/reader/batch_reader.h"
@@ -112,7 +112,7 @@ class SlowNodesTest : public testing::Test {
       machines.emplace_back(&simulator_.AddMachine(node.name(), node.site()))->Start([node](Environment& environment) {
         RpcServer server;
         server.HandleCalls<pb::ReadBatchRequest, pb::ReadBatchReply>(&HandleRequest);
-        server.HandleStreams<pb::OpenRelay>(std::bind_front(&ServeRelay, std::ref(environment.GetNetwork())));
+        server.HandleStreams<pb::OpenReadRelay>(std::bind_front(&ServeReadRelay, std::ref(environment.GetNetwork())));
         EXPECT_TRUE(server.Listen(environment.GetNetwork(), node.address()).ok());
         simulation::SleepForever();
       });
