@@ -5,6 +5,7 @@
 
 #include "runtime/flatten.h"
 #include "runtime/probe.h"
+#include "runtime/processor.h"
 #include "server/parameters.h"
 
 namespace hexad::server {
@@ -13,6 +14,8 @@ namespace {
 // More than an input buffer of the usual size holds.
 constexpr size_t kMaxLaterBindCount = 2048;
 constexpr size_t kMaxDecodedBytesBeforeRelease = size_t{1} << 20;
+// The processor follows longer input by itself.
+constexpr size_t kMaxPrefetchedInputBytes = 2048;
 
 }  // namespace
 
@@ -90,10 +93,13 @@ HEXAD_FLATTEN void PipelinePrefetcher::AnnounceBatch(const sql::PreparedStatemen
     // pages are cached, pairing a lone statement with it still overlaps their processor cache misses.
     if (expects_misses) payload = ConsumeBind(rest = input, /*stops_at_sync=*/true);
     ParameterBuffer next_parameters;
+    std::string_view input_after_batch = input;
     for (; payload && batch_size_ < kMaxBatchSize; payload = ConsumeBind(rest, /*stops_at_sync=*/true)) {
       const sql::PreparedStatement* const next_statement = DecodeBind(*payload, next_parameters);
       announce(next_statement, next_parameters.GetValues());
+      input_after_batch = rest;
     }
+    may_have_later_binds_ = ConsumeBind(input_after_batch).has_value();
   }
   if (!later_binds_.empty()) RemoveLaterBinds(std::clamp<size_t>(batch_size_, 1, later_binds_.size()));
 }
@@ -111,6 +117,7 @@ bool PipelinePrefetcher::LoadPages(absl::FunctionRef<void()> request_reads) {
   if (batch_size_ == 0) return false;
   if (std::exchange(is_batch_loaded_, true)) return !unresolved_binds_[bind_index_];
   const auto start_lookahead = [this] {
+    if (!may_have_later_binds_) return;
     std::string_view input = channel_.GetBufferedInput();
     for (size_t index = bind_index_ + 1; index < batch_size_; ++index) ConsumeBind(input);
     if (std::string_view rest = input; ConsumeBind(rest)) reader_.StartLookahead([&] { RequestLaterReads(input); });
@@ -120,6 +127,10 @@ bool PipelinePrefetcher::LoadPages(absl::FunctionRef<void()> request_reads) {
                       has_waited_ = true;
                       start_lookahead();
                     });
+  if (has_waited_) {
+    PrefetchBytes(channel_.GetBufferedInput().substr(0, kMaxPrefetchedInputBytes));
+    session_.PrefetchState();
+  }
   if (IsLookaheadDue()) start_lookahead();
   return !unresolved_binds_[bind_index_];
 }

@@ -38,7 +38,9 @@ class PipelinePrefetcher final : public sql::Pipeline {
   // Between transactions: buffers the messages that have arrived during a wait.
   void ReceiveInputIfDue() {
     const bool is_due = std::exchange(has_waited_, false) || IsLookaheadDue();
-    if (is_due && !channel_.GetBufferedInput().empty()) channel_.ReceiveAvailableInput();
+    if (!is_due || channel_.GetBufferedInput().empty()) return;
+    channel_.ReceiveAvailableInput();
+    may_have_later_binds_ = true;
   }
 
   bool LoadPages(absl::FunctionRef<void()> request_reads) override;
@@ -84,6 +86,8 @@ class PipelinePrefetcher final : public sql::Pipeline {
   // The statements of the batch that may read more than has been announced or requested.
   std::bitset<kMaxBatchSize> unresolved_binds_;
 
+  // False if the batch has the last Bind message of the buffered input.
+  bool may_have_later_binds_ = true;
   // The Bind messages after the batch, as far as they have been requested.
   std::vector<LaterBind> later_binds_;
   // From their front, since the last lookahead.

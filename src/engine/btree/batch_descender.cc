@@ -48,10 +48,6 @@ PageId GetUncheckedChild(const Page& node, size_t index) {
   return DecodePageId({GetBoundedAddress(node, (slot & 0xffff) + (slot >> 16) - kPageIdBytes), kPageIdBytes});
 }
 
-bool IsParentUnchanged(const Descent& descent) {
-  return descent.parent == nullptr || descent.parent->GetLatchVersion() == descent.parent_version;
-}
-
 }  // namespace
 
 inline BatchDescender::KeyHead BatchDescender::LoadHead(std::string_view key) {
@@ -148,7 +144,7 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   }
   const Page& node = *frame.page;
   if (IsPartialPage(node)) [[unlikely]] {
-    EnterPartialLeaf(pool, loop, search);
+    EnterPartialLeaf(pool, loop, frame, descent);
     return false;
   }
   search.structure_version = frame.structure_version.load(std::memory_order_relaxed);
@@ -157,7 +153,7 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   if (!frame.IsOptimisticReadValid(*latch_version)) [[unlikely]] {
     return false;
   }
-  if (!IsParentUnchanged(descent) || (search.level > 0 && search.cell_count == 0)) [[unlikely]] {
+  if (!descent.IsParentUnchanged() || (search.level > 0 && search.cell_count == 0)) [[unlikely]] {
     descent.state = State::kFinished;
     return false;
   }
@@ -175,11 +171,11 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   return true;
 }
 
-[[gnu::noinline]] void BatchDescender::EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Search& search) {
-  Descent& descent = *search.descent;
-  const SharedLatch leaf = pool.TryLatchShared(*search.frame, descent.page_id, loop);
+[[gnu::noinline]] void BatchDescender::EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Frame& frame,
+                                                        Descent& descent) {
+  const SharedLatch leaf = pool.TryLatchShared(frame, descent.page_id, loop);
   if (!leaf || !IsPartialPage(leaf.GetPage())) return;
-  if (!IsParentUnchanged(descent)) {
+  if (!descent.IsParentUnchanged()) {
     descent.state = State::kFinished;
   } else if (const std::optional<CellPosition> position = FindPartialKey(leaf.GetPage(), descent.key)) {
     descent.hint.SetLeaf(leaf, *position);

@@ -18,10 +18,23 @@ namespace hexad::engine {
 struct Descent {
   enum class State : uint8_t { kRunning, kMissing, kFinished };
 
-  Descent(std::string_view search_key, PageId root) : key(search_key), page_id(root) {}
+  Descent(std::string_view search_key, PageId root) : key(search_key), root_id(root), page_id(root) {}
+
+  [[nodiscard]] bool IsParentUnchanged() const {
+    return parent == nullptr || parent->GetLatchVersion() == parent_version;
+  }
+  void RestartAtRoot() {
+    page_id = root_id;
+    parent = nullptr;
+    state = State::kRunning;
+    needs_only_cell = false;
+    hint = {};
+    cell = nullptr;
+  }
 
   // At most kMaxKeyBytes.
   std::string_view key;
+  PageId root_id;
   // The next node. In the state kMissing it has to be loaded, after which the descent can run again.
   PageId page_id;
   // That node's parent, or null, with the latch version at which it was read.
@@ -43,6 +56,8 @@ class BatchDescender {
   void AddDescent(Descent& descent);
   // Runs the added descents until none is in the state kRunning, and forgets them.
   void RunDescents(BufferPool& pool, LoopIndex loop);
+  // The last step of `descent`, if `frame` is a partial leaf. Leaves the state unchanged if it is not, or is latched.
+  static void EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Frame& frame, Descent& descent);
 
  private:
   // A key's first 16 bytes, padded with zeros, as a number. Of two keys with different heads, the lower sorts first.
@@ -87,7 +102,6 @@ class BatchDescender {
   static void PrefetchNodes(FramePool& frames, std::span<Search* const> searches);
   // Returns true if the node can be searched. Otherwise the descent has stopped, or has to try again.
   static bool EnterNode(BufferPool& pool, LoopIndex loop, Search& search);
-  static void EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Search& search);
   static void SetPivot(Search& search, int32_t pivot);
   // Compares the key with the pivot, and chooses the next one.
   template <bool kIsPredicted>

@@ -10,13 +10,13 @@ constexpr size_t kMaxStatementCount = 64;
 
 bool DeferredLocks::CanAddStatement() const {
   if (state_ == State::kUnused) return write_set_.GetRows().empty();
-  return IsDeferring() && statement_writes_.size() < kMaxStatementCount;
+  return IsDeferring() && statement_writes_.size() + 1 < kMaxStatementCount;
 }
 
 void DeferredLocks::AddStatement() {
   if (IsDeferring()) EndStatement();
   state_ = State::kDeferring;
-  statement_writes_.emplace_back(write_set_.GetWriteCount());
+  statement_begin_ = write_set_.GetWriteCount();
 }
 
 void DeferredLocks::Clear() {
@@ -32,7 +32,7 @@ void DeferredLocks::RecordRead(const WriteSet::Row& row) {
     return;
   }
   locks_.emplace_back(static_cast<uint32_t>(&row - write_set_.GetRows().data()),
-                      static_cast<uint32_t>(statement_writes_.size() - 1), row.hint.latch_version);
+                      static_cast<uint32_t>(statement_writes_.size()), row.hint.latch_version);
 }
 
 absl::InlinedVector<uint64_t, 32> DeferredLocks::ListPresentRowHashes() const {

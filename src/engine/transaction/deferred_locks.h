@@ -37,13 +37,14 @@ class DeferredLocks {
   // True from the first AddStatement until StopDeferring.
   [[nodiscard]] bool IsDeferring() const { return state_ == State::kDeferring; }
   [[nodiscard]] bool CanAddStatement() const;
+  // The first call uses no buffer.
   void AddStatement();
-  // Call once the last statement has run.
-  void EndStatement() { statement_writes_.back().end = write_set_.GetWriteCount(); }
+  // Call once, after the last statement has run.
+  void EndStatement() { statement_writes_.emplace_back(statement_begin_, write_set_.GetWriteCount()); }
   void StopDeferring() { state_ = State::kStopped; }
   // For the next transaction.
   void Clear();
-  // Only between transactions.
+  // Only before the transaction's first RecordRead and EndStatement, and after Clear.
   void SwapBuffers(Buffers& buffers) {
     locks_.swap(buffers.locks);
     statement_writes_.swap(buffers.statement_writes);
@@ -73,7 +74,10 @@ class DeferredLocks {
   WriteSet& write_set_;
   State state_ = State::kUnused;
   std::vector<Lock> locks_;
+  // Of the statements that have ended.
   std::vector<WriteRange> statement_writes_;
+  // The index of the running statement's first write.
+  size_t statement_begin_ = 0;
   Lock* repeated_lock_ = nullptr;
 };
 

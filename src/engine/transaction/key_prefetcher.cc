@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/btree/key_order.h"
+#include "runtime/probe.h"
 
 namespace hexad::engine {
 namespace {
@@ -121,10 +122,30 @@ void KeyPrefetcher::ReopenEvictedDescents() {
 }
 
 void KeyPrefetcher::ResumeDescents(const CallContext& context) {
-  // Another loop has written these frames, so each would be a processor cache miss in turn.
+  if (!FinishDescentsAtCells(context.loop)) LoadMissingPages(context);
+}
+
+bool KeyPrefetcher::FinishDescentsAtCells(LoopIndex loop) {
+  // All of these have left the processor's cache during the wait.
+  PrefetchBytes<PrefetchLineToWrite>(
+      {reinterpret_cast<const char*>(descents_.data()), descents_.size() * sizeof(KeyDescent)});
   for (const KeyDescent& descent : descents_) {
-    if (descent.state == State::kMissing) pool_.GetFrames().GetTable().PrefetchFrame(descent.page_id);
+    PrefetchLine(descent.parent);
+    PrefetchLine(descent.key.data());
   }
+  bool has_missing_page = false;
+  for (KeyDescent& descent : descents_) {
+    if (descent.state != State::kMissing) continue;
+    Frame* const frame = descent.needs_only_cell ? pool_.FindFrame(descent.page_id) : nullptr;
+    if (frame != nullptr && !frame->is_loading && frame->is_partial && descent.IsParentUnchanged()) {
+      BatchDescender::EnterPartialLeaf(pool_, loop, *frame, descent);
+    }
+    has_missing_page |= descent.state == State::kMissing;
+  }
+  return !has_missing_page;
+}
+
+void KeyPrefetcher::LoadMissingPages(const CallContext& context) {
   bool has_restarted_loads = false;
   for (KeyDescent& descent : descents_) {
     if (descent.state != State::kMissing) continue;
@@ -136,6 +157,16 @@ void KeyPrefetcher::ResumeDescents(const CallContext& context) {
                             : pool_.LoadPage(descent.page_id, context);
     // If the load has failed, the key's statement repeats it and reports the error.
     descent.state = pool_.FindFrame(descent.page_id) != nullptr ? State::kRunning : State::kFinished;
+  }
+  for (KeyDescent& descent : descents_) {
+    // A split of any sibling changes the parent. Without a hint, the key's statement would descend alone.
+    const bool has_outdated_parent = descent.state == State::kRunning && !descent.IsParentUnchanged();
+    // One of those loads may have suspended.
+    const bool has_lost_leaf =
+        descent.state == State::kFinished && descent.hint.frame != nullptr && !descent.hint.IsValid();
+    if (!has_outdated_parent && !has_lost_leaf) continue;
+    RecordProbe("engine.descent_restarted");
+    descent.RestartAtRoot();
   }
 }
 

@@ -85,6 +85,10 @@ class KeyPrefetcher {
   void SwapBuffers(Buffers& buffers);
   void ForgetKeys();
   void StartDescents(LoopIndex loop);
+  // Returns true if no descent is left in the state kMissing.
+  bool FinishDescentsAtCells(LoopIndex loop);
+  // Suspends, as ResumeDescents does.
+  void LoadMissingPages(const CallContext& context);
   void CompleteDescents(const CallContext& context);
 
   BufferPool& pool_;

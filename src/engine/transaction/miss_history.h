@@ -13,6 +13,9 @@ class MissHistory {
     if (HasRecentMiss(loop)) --states_[loop].remaining_transaction_count;
   }
 
+  // For a miss whose read has yet to be admitted.
+  void RecordMiss(LoopIndex loop) { states_[loop].remaining_transaction_count = kTransactionsPerMiss; }
+
   bool HasRecentMiss(LoopIndex loop) {
     State& state = states_[loop];
     if (const uint64_t read_count = pool_.GetReadCount(loop); read_count != state.read_count) state = {read_count};

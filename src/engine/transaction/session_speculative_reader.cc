@@ -75,6 +75,7 @@ void SessionSpeculativeReader::LoadPages(absl::FunctionRef<void()> make_requests
     }
     const size_t requested_count = page_ids.size();
     if (load_count.page_count + load_count.cell_count > 0 && !reservation) {
+      session_.engine.miss_history.RecordMiss(GetLoop());
       // As for a commit, others may be waiting for the transaction's locks.
       const bool is_writing = !session_.write_set.GetRows().empty();
       pool_.ReserveLoads(load_count, session_.context, reservation,

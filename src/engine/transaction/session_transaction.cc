@@ -48,7 +48,6 @@ void SessionTransaction::Begin() {
   if (role == Role::kStarting) throw Error(sql_state::kCannotConnectNow, "the database system is starting up");
   is_writer_ = role == Role::kWriter;
   UpdateLoop();
-  loan_.BorrowBuffers(context_.loop, *this);
   engine_.miss_history.CountTransaction(context_.loop);
   pacer_.BeginTransaction(engine_.row_locks.BeginTransaction(owner_, context_.loop));
   BeginStatement(Isolation::kReadCommitted, kNoDeadline, {});
@@ -63,6 +62,8 @@ void SessionTransaction::RecordLoop() {
   event_loop_ = EventLoop::GetCurrent();
   context_.loop = engine_.loops.GetCurrentIndex();
 }
+
+void SessionTransaction::BorrowBuffers() { loan_.BorrowBuffers(context_.loop, *this); }
 
 void SessionTransaction::SwapBuffers(TransactionBuffers& buffers) {
   write_set_.SwapBuffers(buffers.write_set);
@@ -99,6 +100,7 @@ void SessionTransaction::Put(TreeId tree, std::string_view key, std::string_view
 
 void SessionTransaction::PutNew(TreeId tree, std::string_view key, std::string_view value) {
   CheckKeyIsWritable(key);
+  EnsureBuffersBorrowed();
   AddWrite(write_set_.AddNewRow(tree, key, HashKey(tree, key)), value, Erasure::kNone);
 }
 
@@ -184,6 +186,7 @@ void SessionTransaction::CheckKeyIsWritable(std::string_view key) const {
 
 WriteSet::Row& SessionTransaction::AddRow(TreeId tree, std::string_view key) {
   CheckKeyIsWritable(key);
+  EnsureBuffersBorrowed();
   return write_set_.FindOrAddRow(tree, key);
 }
 

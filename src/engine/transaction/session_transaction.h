@@ -152,6 +152,12 @@ class SessionTransaction final : public Transaction {
   void RecordLoop();
   // Among thousands of sessions, this object has left the processor's cache since its last transaction.
   void PrefetchState() const;
+  // Precedes each use of TransactionBuffers that may be the transaction's first. Buffers that were borrowed before the
+  // wait for its pages would have left the processor's cache.
+  void EnsureBuffersBorrowed() {
+    if (!loan_.HasBorrowedBuffers()) BorrowBuffers();
+  }
+  void BorrowBuffers();
   void SwapBuffers(TransactionBuffers& buffers);
   void ThrowIfInterrupted() const;
 

@@ -150,12 +150,17 @@ bool SessionTransaction::Insert(TreeId tree, std::string_view key, std::string_v
 
 bool SessionTransaction::TryDeferStatement() {
   if (!deferred_.CanAddStatement()) return false;
-  if (!deferred_.IsDeferring()) deferral_start_ = GetPosition();
+  if (deferred_.IsDeferring()) {
+    EnsureBuffersBorrowed();
+  } else {
+    deferral_start_ = GetPosition();
+  }
   deferred_.AddStatement();
   return true;
 }
 
 void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> run_statement) {
+  EnsureBuffersBorrowed();
   deferred_.EndStatement();
   // The announced keys have served the deferred statements.
   prefetcher_.TakeLockHashes();
@@ -278,6 +283,7 @@ WriteSet::Row& SessionTransaction::AddRowToLock(TreeId tree, std::string_view ke
   engine_.row_locks.PrefetchLock(hash);
   const size_t row_count = write_set_.GetRows().size();
   CheckKeyIsWritable(key);
+  EnsureBuffersBorrowed();
   WriteSet::Row& row = write_set_.FindOrAddRow(tree, key, hash);
   if (deferred_.IsDeferring() && write_set_.GetRows().size() == row_count && !deferred_.MayLockAgain(row)) {
     throw Error(sql_state::kSerializationFailure, "deferred statements lock a key twice");

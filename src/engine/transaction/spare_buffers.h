@@ -23,10 +23,12 @@ class BufferLoan {
  public:
   explicit BufferLoan(SpareBuffers<Buffers>& spares) : spares_(spares) {}
 
+  [[nodiscard]] bool HasBorrowedBuffers() const { return owner_buffers_ != nullptr; }
+
   // Does nothing if the owner has borrowed buffers already.
   template <typename Owner>
   void BorrowBuffers(LoopIndex loop, Owner& owner) {
-    if (owner_buffers_ != nullptr) return;
+    if (HasBorrowedBuffers()) return;
     if (auto& spares = spares_[loop]; spares.empty()) {
       owner_buffers_ = std::make_unique<Buffers>();
     } else {

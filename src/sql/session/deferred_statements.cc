@@ -55,20 +55,25 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   if (IsEmpty()) {
     foreign_key_state_ = context_.foreign_keys.GetState();
     context_.sequence_draws.StartRecording();
-    if (auto& spare_entries = GetSpareEntries(); !spare_entries.empty()) {
-      entries_ = std::move(spare_entries.back());
-      spare_entries.pop_back();
-    }
   }
-  if (entry_count_ == entries_.size()) entries_.emplace_back();
-  Entry& entry = entries_[entry_count_++];
-  entry.statement = statement;
+  ++entry_count_;
+  parameter_bytes_ += byte_count;
+  return true;
+}
+
+void DeferredStatements::StoreStatement(SessionPortal& portal) {
+  if (auto& spare_entries = GetSpareEntries(); entries_.empty() && !spare_entries.empty()) {
+    entries_ = std::move(spare_entries.back());
+    spare_entries.pop_back();
+  }
+  if (entries_.size() < entry_count_) entries_.emplace_back();
+  const std::span<const Value> parameters = portal.GetParameters();
+  Entry& entry = entries_[entry_count_ - 1];
+  entry.statement = portal.GetStatement();
   entry.table_oid = 0;
   entry.parameter_count = parameters.size();
   if (entry.parameters.size() < parameters.size()) entry.parameters.resize(parameters.size());
   for (size_t index = 0; index < parameters.size(); ++index) AssignValue(parameters[index], entry.parameters[index]);
-  parameter_bytes_ += byte_count;
-  return true;
 }
 
 void DeferredStatements::CheckOutcome(uint64_t row_count) {
@@ -88,6 +93,7 @@ void DeferredStatements::CheckPlan(Entry& entry, bool is_deferred) {
 
 bool DeferredStatements::TryRunRevealed(SessionPortal& portal) {
   if (!TryAddStatement(portal)) return false;
+  StoreStatement(portal);
   are_revealed_ = true;
   if (TryWithoutLocks([this] { RunEntry(entries_[entry_count_ - 1], /*is_deferred=*/true); })) return true;
   RepeatWithLocks(entry_count_ - 1);
@@ -158,7 +164,7 @@ void DeferredStatements::RollBackWrites() {
 }
 
 void DeferredStatements::ClearEntries() {
-  for (Entry& entry : std::span(entries_).first(entry_count_)) entry.statement.reset();
+  for (Entry& entry : std::span(entries_).first(std::min(entry_count_, entries_.size()))) entry.statement.reset();
   std::vector<Entry> entries = std::exchange(entries_, {});
   if (auto& spare_entries = GetSpareEntries();
       !entries.empty() && parameter_bytes_ <= kMaxReusedParameterBytes && spare_entries.size() < kMaxSpareCount) {

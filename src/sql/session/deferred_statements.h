@@ -26,8 +26,12 @@ class DeferredStatements {
     return context_.settings.GetValues().defers_locks && block_.GetStatus() == TransactionStatus::kInBlock;
   }
 
-  // Returns true if the portal's next execution takes no row locks. The caller passes its result to CheckOutcome.
+  // Returns true if the portal's next execution takes no row locks. The caller then calls StoreStatement, and passes
+  // the execution's result to CheckOutcome.
   bool TryAddUnrevealed(SessionPortal& portal) { return !are_revealed_ && TryAddStatement(portal); }
+  // Copies what a repetition needs. Follows the wait for the statement's pages, during which the copy would leave the
+  // processor's cache.
+  void StoreStatement(SessionPortal& portal);
   // Throws 40001 unless the last statement has written one row, and its plan can still be deferred.
   void CheckOutcome(uint64_t row_count);
   // Requires MayReveal.
@@ -72,7 +76,8 @@ class DeferredStatements {
   ExecutionContext& context_;
   TransactionBlock& block_;
   StatementPreparer& preparer_;
-  // Taken from GetSpareEntries for the first statement. Those from `entry_count_` on only keep their capacity.
+  // Taken from GetSpareEntries for the first statement. Those from `entry_count_` on only keep their capacity. The last
+  // statement has none before StoreStatement.
   std::vector<Entry> entries_;
   size_t entry_count_ = 0;
   size_t parameter_bytes_ = 0;

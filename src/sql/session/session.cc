@@ -339,8 +339,9 @@ class SqlSession final : public Session {
       result = {.command_tag = FormatTag(*statement.plan, 1), .row_count = 1, .is_bare_write = true};
     } else {
       if (!is_deferred && !deferred_.IsEmpty()) FinishDeferredStatements(statement);
-      result = portal.GetState() == SessionPortal::State::kBound ? StartPortal(portal, statement, row_limit)
-                                                                 : ResumePortal(portal, *statement.plan, row_limit);
+      result = portal.GetState() == SessionPortal::State::kBound
+                   ? StartPortal(portal, statement, row_limit, is_deferred)
+                   : ResumePortal(portal, *statement.plan, row_limit);
     }
     if (result.is_suspended) portal.ChargeMemory();
     std::move(fail_on_error).Cancel();
@@ -361,11 +362,13 @@ class SqlSession final : public Session {
     std::move(roll_back).Cancel();
   }
 
-  ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit) {
+  ExecutionResult StartPortal(SessionPortal& portal, SessionStatement& statement, uint64_t row_limit,
+                              bool is_deferred) {
     auto [lease, outcome] = RunStatement(statement, portal.GetParameters(), preparer_, context_, [&] {
       context_.has_loaded_first_pages = pipeline_ != nullptr && statement.plan->table != nullptr &&
                                         context_.speculative_reader.ExpectsCacheMisses() &&
                                         pipeline_->LoadPages([&] { RequestReads(statement, portal.GetParameters()); });
+      if (is_deferred) deferred_.StoreStatement(portal);
     });
     const StatementClass statement_class = statement.plan->statement_class;
     // The portal may release the lease before the tag is formatted.
