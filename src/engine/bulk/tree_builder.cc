@@ -1,6 +1,7 @@
 #include "engine/bulk/tree_builder.h"
 
 #include <algorithm>
+#include <cstring>
 #include <memory_resource>
 
 #include "absl/cleanup/cleanup.h"
@@ -12,11 +13,53 @@ namespace {
 
 // This many runs of one level become one of the next, which bounds the cursors of the last merge.
 constexpr size_t kMergeWidth = 64;
+// Two read-ahead windows of a scan, by default.
+constexpr size_t kMaxRunBufferBytes = size_t{512} << 10;
 
-struct RunReader {
-  std::unique_ptr<TreeCursor> cursor;
-  std::string_view key;
-  std::string_view value;
+// Copies many leaves' entries at a time. A merge consumes each run so slowly that a busy cache would otherwise evict
+// the leaves that were read ahead, and each would then be read alone.
+class RunReader {
+ public:
+  RunReader(SnapshotReader& reader, TreeLocation location, size_t buffer_bytes)
+      : cursor_(reader, location.tree, location.root, kCurrentVersion, KeyRange(), /*is_reverse=*/false),
+        buffer_bytes_(buffer_bytes) {}
+
+  // Moves to the next entry, or to the first. Returns false after the last.
+  bool ReadNext() {
+    if (unread_bytes_.empty()) FillBuffer();
+    if (unread_bytes_.empty()) return false;
+    EntrySizes sizes{};
+    std::memcpy(&sizes, unread_bytes_.data(), sizeof(sizes));
+    key_ = unread_bytes_.substr(sizeof(sizes), sizes.key_size);
+    value_ = unread_bytes_.substr(sizeof(sizes) + sizes.key_size, sizes.value_size);
+    unread_bytes_.remove_prefix(sizeof(sizes) + key_.size() + value_.size());
+    return true;
+  }
+  [[nodiscard]] std::string_view GetKey() const { return key_; }
+  [[nodiscard]] std::string_view GetValue() const { return value_; }
+
+ private:
+  // Precedes each key and value in the buffer.
+  struct EntrySizes {
+    uint32_t key_size;
+    uint32_t value_size;
+  };
+
+  void FillBuffer() {
+    buffer_.clear();
+    for (std::string_view key, value; buffer_.size() <= buffer_bytes_ && cursor_.ReadNext(key, value);) {
+      const EntrySizes sizes{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+      buffer_.append(reinterpret_cast<const char*>(&sizes), sizeof(sizes)).append(key).append(value);
+    }
+    unread_bytes_ = buffer_;
+  }
+
+  TreeCursor cursor_;
+  const size_t buffer_bytes_;
+  std::string buffer_;
+  std::string_view unread_bytes_;
+  std::string_view key_;
+  std::string_view value_;
 };
 
 std::string_view CopyBytes(std::string_view bytes, std::pmr::memory_resource& memory) {
@@ -76,12 +119,14 @@ void TreeBuilder::WriteSortedEntries(TreeLocation location) {
 }
 
 void TreeBuilder::MergeRuns(size_t run_count, TreeLocation location) {
-  const auto is_later = [](const RunReader& left, const RunReader& right) { return left.key > right.key; };
-  std::vector<RunReader> heap;
+  const auto is_later = [](const auto& left, const auto& right) { return left->GetKey() > right->GetKey(); };
+  // The sorter is empty, so the buffers take its memory.
+  const size_t buffer_bytes = std::min(kMaxRunBufferBytes, max_memory_bytes_ / run_count);
+  charge_.SetBytes(buffer_bytes * run_count);
+  std::vector<std::unique_ptr<RunReader>> heap;
   for (const Run& run : std::span(runs_).last(run_count)) {
-    RunReader reader{std::make_unique<TreeCursor>(reader_, run.location.tree, run.location.root, kCurrentVersion,
-                                                  KeyRange(), false)};
-    if (reader.cursor->ReadNext(reader.key, reader.value)) heap.push_back(std::move(reader));
+    auto reader = std::make_unique<RunReader>(reader_, run.location, buffer_bytes);
+    if (reader->ReadNext()) heap.push_back(std::move(reader));
   }
   std::ranges::make_heap(heap, is_later);
 
@@ -92,18 +137,18 @@ void TreeBuilder::MergeRuns(size_t run_count, TreeLocation location) {
   while (!heap.empty()) {
     transaction_.CheckForInterrupt();
     std::ranges::pop_heap(heap, is_later);
-    RunReader& next = heap.back();
-    if (next.key == previous_key) {
-      handle_duplicate_(next.key, next.value);
+    RunReader& next = *heap.back();
+    if (next.GetKey() == previous_key) {
+      handle_duplicate_(next.GetKey(), next.GetValue());
     } else {
-      previous_key = next.key;
-      loader.AddEntry(CopyBytes(next.key, batch_memory), CopyBytes(next.value, batch_memory));
+      previous_key = next.GetKey();
+      loader.AddEntry(CopyBytes(next.GetKey(), batch_memory), CopyBytes(next.GetValue(), batch_memory));
       if (loader.IsFlushed()) batch_memory.release();
     }
-    next.cursor->ReadNext(next.key, next.value) ? static_cast<void>(std::ranges::push_heap(heap, is_later))
-                                                : heap.pop_back();
+    next.ReadNext() ? static_cast<void>(std::ranges::push_heap(heap, is_later)) : heap.pop_back();
   }
   loader.Flush();
+  charge_.SetBytes(0);
   for (; run_count > 0; --run_count, runs_.pop_back()) engine_.maintenance.AddDroppedTree(runs_.back().location.tree);
 }
 
