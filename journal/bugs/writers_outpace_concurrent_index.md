@@ -11,7 +11,8 @@ excluding-writers) has the design.
 
 **Test.** `limits/writers_outpace_concurrent_index`.
 
-**Cost.** Each logged entry reads its row. The build was not timed again.
+**Cost.** Each logged entry reads its row.
 
-**Remaining.** On a busy machine the case's build took 26 to 39 s, and once, at a load average of 180, exceeded its 45 s. Of 26 s, 7 s went to locking entries,
-probably in waits for writers, and most of the rest to page reads. Batches of 512 took as long, and of 2,048 longer. Postponing locked entries is untried.
+**Later.** On a busy machine the case's build still took 26 to over 45 s, and failed in CI. Every step read pages in serial rounds:
+[the decision](../decisions/index_builds.md#a-long-log-in-a-small-cache) has the phases and the fixes. `ConcurrentIndexTest.LongLogIsRepairedAroundLockedEntries`
+covers the postponed entries.

@@ -43,6 +43,27 @@ writers, and writers maintain the tree after the scan, so there is one finite lo
 A writer with an old plan can then commit after one with a new plan, so a log's order means nothing: each logged entry is checked against its row. Locking
 the row for that would make `NOWAIT` and `SKIP LOCKED` see the build, so both sides lock the entry instead. The figures below precede this change.
 
+## A long log in a small cache
+
+`limits/writers_outpace_concurrent_index` builds 64,000 entries of 256 bytes beside 16 writers, with a cache of 16 MiB. These are single runs on a shared machine
+at a load average near 100. The first and last rows ran side by side. Times are in seconds.
+
+| Version | Scan and load | Logged entries | Reading the log | Repair | Total |
+|---|---|---|---|---|---|
+| Serial batches of 128 | 11.7 | 169,000 | 3.2 | 25.0 | 40.2 |
+| Eight concurrent batches, which postpone locked entries | 11.4 | 169,000 | 2.1 | 6.8 | 20.4 |
+| Also buffers for the merge of runs | 4.1 | 76,000 | 1.2 | 3.0 | 8.6 |
+
+**The repair** waited for three rounds of page reads in each batch, and for a writer's commit at each locked entry. Batches of 512 had taken as long, and of 2,048
+longer. Now eight transactions repair batches on the session's loop, and an entry that is locked joins the next 2 MiB of the log. The build waits for a lock only when
+it can read no more of the log. Sixteen transactions were no faster.
+
+**The load** was expected to wait for durability, and did not: 9.3 of its 10 s were in the merge of five spilled runs. The writers turned the cache over faster than the
+merge consumed a run's read-ahead, so the window shrank and leaves were read one by one. Each run now copies up to 512 KiB at a time, within the sorter's memory.
+A shorter load also leaves a shorter log.
+
+A log that needs no row reads was considered and not built. Writers that maintain the tree would have to erase their entries from the log too, which doubles their random writes.
+
 ## The latency of other commits
 
 In those runs the longest time without a commit was 16 to 34 ms, but the p99 latency during the build was 104 to 250 ms. The loader kept 24 batches of

@@ -44,6 +44,7 @@ hexad_add_library(sql
     ddl/enum_types.cc
     ddl/foreign_keys.cc
     ddl/grants.cc
+    ddl/index_repair.cc
     ddl/lock_table.cc
     ddl/object_properties.cc
     ddl/roles.cc
@@ -135,6 +136,7 @@ hexad_add_library(sql
     session/statement_planner.cc
     session/statement_preparer.cc
     session/transaction_block.cc
+    session/worker_transactions.cc
     statements/copy.cc
     statements/copy_options.cc
     statements/cursors.cc

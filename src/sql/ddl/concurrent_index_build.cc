@@ -4,6 +4,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
+#include "sql/ddl/index_repair.h"
 #include "sql/ddl/table_builds.h"
 #include "sql/ddl/table_change.h"
 
@@ -12,14 +13,16 @@ namespace {
 
 using engine::TreeLockMode;
 
-// Of the entries that one transaction repairs. Each may need a leaf of the index and one of the table.
-constexpr size_t kBatchEntryCount = 128;
-// Below the deadlock timeout, so that the build never makes a writer fail.
-constexpr Duration kEntryLockTimeout = 100ms;
+// Of the logged changes that are in memory, and that are repaired under one lock of the table.
+constexpr size_t kMaxPendingBytes = size_t{2} << 20;
 // For removing the index after a cancel or a timeout.
 constexpr Duration kRemovalTimeout = 1s;
 // Of the scanned entries whose unique key was taken. The scan is no snapshot, so some are not duplicates in the end.
 constexpr size_t kMaxConflictBytes = size_t{16} << 20;
+
+size_t CountBytes(const IndexChange& change) {
+  return sizeof(change) + change.entry.key.size() + change.entry.value.size();
+}
 
 // Its session's fiber owns it.
 class ConcurrentBuild {
@@ -47,7 +50,7 @@ class ConcurrentBuild {
     if (GetIndex().is_unique) {
       const engine::TreeId second_log = GetIndex().tree;
       ChangeState(IndexState::kEnforced);
-      if ((has_postponed_entry_ && !RepairLog(first_log)) || !RepairLog(second_log) || !RepairEntries(conflicts_) ||
+      if ((has_postponed_entry_ && !RepairLog(first_log)) || !RepairLog(second_log, std::move(conflicts_)) ||
           !LockDefinition())
         return;
     }
@@ -109,105 +112,40 @@ class ConcurrentBuild {
     return RefreshTable();
   }
 
-  // `log` no longer changes. These two return as RefreshTable does.
-  bool RepairLog(engine::TreeId log) {
-    for (engine::KeyRange range;;) {
+  // Repairs `pending_changes` and the entries of `log`, which no longer changes. Returns as RefreshTable does.
+  bool RepairLog(engine::TreeId log, std::vector<IndexChange> pending_changes = {}) {
+    for (engine::KeyRange unread_range;; CommitStep()) {
       if (!RefreshTable()) return false;
-      const engine::TreeId tree = GetIndex().auxiliary_trees.front();
-      std::vector<IndexChange> changes;
-      std::unique_ptr<engine::Cursor> cursor = transaction_.Scan(log, range, /*is_reverse=*/false);
-      for (std::string_view key, value; changes.size() < kBatchEntryCount && cursor->ReadNext(key, value);) {
-        changes.push_back(DecodeIndexChange(key, value));
-        range.start = std::string(key) + '\0';
-      }
-      cursor.reset();
-      if (changes.empty()) return true;
-      // A change that followed the logged one without being logged has reached the tree, through the scan or its
-      // writer. So an entry on which the two agree is right.
-      std::vector<IndexEntry> entries;
-      for (const IndexChange& change : changes) transaction_.Prefetch(tree, change.entry.key);
-      for (auto& [entry, is_insertion] : changes) {
-        const bool is_present = transaction_.Get(tree, entry.key, stored_value_) && stored_value_ == entry.value;
-        if (is_present != is_insertion) entries.push_back(std::move(entry));
-      }
-      if (entries.empty()) CommitStep();
-      if (!RepairEntries(entries)) return false;
+      const bool has_new_changes = ReadLog(log, unread_range, pending_changes);
+      if (pending_changes.empty()) return true;
+      IndexRepair repair(context_, table_, GetIndex());
+      // Entries that were locked are tried again with the new ones. Without those, there is time to wait for a lock.
+      has_new_changes ? repair.RepairConcurrently(pending_changes) : repair.RepairFirstBatch(pending_changes);
+      has_postponed_entry_ |= repair.HasKeyConflict();
     }
   }
 
-  bool RepairEntries(std::span<const IndexEntry> entries) {
-    while (!entries.empty()) {
-      if (!RefreshTable()) return false;
-      entries = entries.subspan(RepairBatch(entries.first(std::min(entries.size(), kBatchEntryCount))));
-      CommitStep();
+  // Appends to `changes`, unless they take half of their limit. Returns whether it has appended any.
+  bool ReadLog(engine::TreeId log, engine::KeyRange& unread_range, std::vector<IndexChange>& changes) {
+    size_t byte_count = 0;
+    for (const IndexChange& change : changes) byte_count += CountBytes(change);
+    if (byte_count >= kMaxPendingBytes / 2) return false;
+    const size_t initial_count = changes.size();
+    const std::unique_ptr<engine::Cursor> cursor = transaction_.Scan(log, unread_range, /*is_reverse=*/false);
+    cursor->ExpectFullRead();
+    for (std::string_view key, value; byte_count < kMaxPendingBytes && cursor->ReadNext(key, value);) {
+      byte_count += CountBytes(changes.emplace_back(DecodeIndexChange(key, value)));
+      unread_range.start.assign(key).push_back('\0');
     }
-    return true;
-  }
-
-  // Returns how many of `entries`, from the first, it has repaired.
-  size_t RepairBatch(std::span<const IndexEntry> entries) {
-    const Index& index = GetIndex();
-    const engine::TreeId tree = index.auxiliary_trees.front();
-    const size_t locked_count = LockEntries(tree, entries);
-    transaction_.ObserveAllCommits();
+    // Releases the snapshot, which would retain the old versions of all pages that change during the repair.
     BeginLatestSnapshot(context_);
-    Row row(table_.columns.size());
-    std::vector<std::string_view> row_keys;
-    for (const IndexEntry& entry : entries.first(locked_count)) {
-      row_keys.push_back(DecodeIndexEntry(table_, index, entry.key, entry.value, row));
-      transaction_.Prefetch(table_.primary_key.tree, row_keys.back());
-    }
-
-    const RowCodec codec(table_);
-    const IndexEncoder encoder(table_, index, context_);
-    IndexEntry current_entry;
-    std::vector<bool> are_current;
-    for (size_t position = 0; position < locked_count; ++position) {
-      const bool has_row = transaction_.Get(table_.primary_key.tree, row_keys[position], stored_value_);
-      if (has_row) {
-        codec.DecodeRow(row_keys[position], stored_value_, row);
-        encoder.EncodeEntry(row, row_keys[position], current_entry);
-      }
-      are_current.push_back(has_row && current_entry == entries[position]);
-    }
-    for (size_t position = 0; position < locked_count; ++position)
-      RepairEntry(tree, entries[position], are_current[position]);
-    return locked_count;
-  }
-
-  // Waits only for the first, and so holds no lock that a writer may need meanwhile. Returns how many it has locked.
-  size_t LockEntries(engine::TreeId tree, std::span<const IndexEntry> entries) {
-    size_t locked_count = 0;
-    try {
-      for (; locked_count < entries.size(); ++locked_count) {
-        if (locked_count <= 1) {
-          transaction_.BeginStatement(engine::Isolation::kReadCommitted, context_.deadline,
-                                      locked_count == 0 ? kEntryLockTimeout : engine::kNoWaitLockTimeout);
-        }
-        transaction_.LockAndGetLatest(tree, entries[locked_count].key, stored_value_);
-      }
-    } catch (const Error& error) {
-      if (error.sql_state != std::string_view(sql_state::kLockNotAvailable)) throw;
-      RecordProbe("sql.index_entry_locked");
-    }
-    return locked_count;
-  }
-
-  // `is_current`: the latest version of its row has this entry.
-  void RepairEntry(engine::TreeId tree, const IndexEntry& entry, bool is_current) {
-    RecordProbe("sql.index_change_applied");
-    const bool is_key_used = transaction_.LockAndGetLatest(tree, entry.key, stored_value_);
-    if (is_current == (is_key_used && stored_value_ == entry.value)) return;
-    if (!is_current) return transaction_.Erase(tree, entry.key);
-    if (!is_key_used) return transaction_.Put(tree, entry.key, entry.value);
-    if (GetIndex().state == IndexState::kEnforced) ThrowDuplicateRow(context_, table_, GetIndex(), entry.value);
-    has_postponed_entry_ = true;
+    return changes.size() > initial_count;
   }
 
   void AddConflict(std::string_view key, std::string_view row_key) {
     RecordProbe("sql.index_build_conflict");
-    conflicts_.push_back({std::string(key), std::string(row_key)});
-    conflict_bytes_ += sizeof(IndexEntry) + key.size() + row_key.size();
+    conflicts_.push_back({{std::string(key), std::string(row_key)}, /*is_insertion=*/true});
+    conflict_bytes_ += CountBytes(conflicts_.back());
     if (conflict_bytes_ > kMaxConflictBytes) ThrowDuplicateRow(context_, table_, GetIndex(), row_key);
   }
 
@@ -228,10 +166,9 @@ class ConcurrentBuild {
   TransactionBlock& block_;
   Table table_;
   const Oid index_oid_;
-  std::vector<IndexEntry> conflicts_;
+  std::vector<IndexChange> conflicts_;
   size_t conflict_bytes_ = 0;
   bool has_postponed_entry_ = false;
-  std::string stored_value_;
 };
 
 }  // namespace

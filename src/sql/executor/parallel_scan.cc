@@ -1,18 +1,15 @@
 #include "sql/executor/parallel_scan.h"
 
 #include <atomic>
-#include <exception>
 
 #include "runtime/fiber.h"
 #include "runtime/probe.h"
-#include "runtime/synchronization.h"
 #include "sql/access/table_scanner.h"
 #include "sql/session/worker_pool.h"
+#include "sql/session/worker_transactions.h"
 
 namespace hexad::sql {
 namespace {
-
-constexpr Duration kInterruptCheckPeriod = 5ms;
 
 // Its session's fiber owns it, and waits until all workers have ended.
 class ParallelScan {
@@ -30,33 +27,11 @@ class ParallelScan {
   void Run(std::span<EventLoop* const> loops) {
     ExecutionContext& context = execution_.context;
     options_.work_memory_bytes /= loops.size();
-    running_count_ = loops.size();
-    for (size_t index = 0; index < loops.size(); ++index)
-      transactions_.push_back(context.engine.CreateTransaction(context.session_id));
-    for (size_t index = 0; index < loops.size(); ++index) {
-      Spawn(*loops[index], [this, index] {
-        RunOrStop([&] { RunWorker(*transactions_[index]); });
-        transactions_[index]->Rollback();
-        if (--running_count_ == 0) finished_.Notify();
-      });
-    }
-    while (!finished_.Wait(GetTime() + kInterruptCheckPeriod))
-      RunOrStop([&context] { context.transaction.CheckForInterruptAfterWait(); });
-    if (error_) std::rethrow_exception(error_);
+    RunWorkerTransactions(context, loops, kDefaultStackBytes,
+                          [this](engine::Transaction& transaction) { RunWorker(transaction); });
   }
 
  private:
-  // Keeps the first error, and interrupts all workers.
-  void RunOrStop(absl::FunctionRef<void()> step) {
-    try {
-      step();
-    } catch (const Error&) {
-      if (has_failed_.exchange(true)) return;
-      error_ = std::current_exception();
-      for (const std::unique_ptr<engine::Transaction>& transaction : transactions_) transaction->Interrupt();
-    }
-  }
-
   void RunWorker(engine::Transaction& transaction) {
     const ExecutionContext& session = execution_.context;
     transaction.Begin();
@@ -105,12 +80,7 @@ class ParallelScan {
   const engine::ReadView& view_;
   const absl::FunctionRef<void(const ScanWorker&)> run_worker_;
   DatabaseOptions options_;
-  std::vector<std::unique_ptr<engine::Transaction>> transactions_;
   std::atomic<size_t> next_range_ = 0;
-  std::atomic<size_t> running_count_ = 0;
-  std::atomic<bool> has_failed_ = false;
-  std::exception_ptr error_;
-  Event finished_;
 };
 
 }  // namespace

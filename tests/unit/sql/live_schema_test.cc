@@ -529,6 +529,46 @@ TEST(ConcurrentIndexTest, BuildEndsBesideOverlappingTransactionsAndDelaysNone) {
   }
 }
 
+TEST(ConcurrentIndexTest, LongLogIsRepairedAroundLockedEntries) {
+  for (const char* kind : {"INDEX", "UNIQUE INDEX"}) {
+    for (const char* ending : {"COMMIT", "ROLLBACK"}) {
+      // The changes of the larger count exceed the memory for postponed entries.
+      for (const int locked_row_count : {300, 20'000}) {
+        SCOPED_TRACE(fmt::format("{}, {}, {} locked rows", kind, ending, locked_row_count));
+        RunWithServer([&](TestServer& server) {
+          TestClient builder(server);
+          TestClient early_writer(server);
+          TestClient logging_writer(server);
+          TestClient maintaining_writer(server);
+          builder.Query("CREATE TABLE t (id int PRIMARY KEY, k int)");
+          ASSERT_EQ(CopyRows(builder, 30'000), "COPY 30000");
+          early_writer.Query("BEGIN; UPDATE t SET k = k WHERE id = 0");
+          std::string response;
+          builder.StartQuery(fmt::format("CREATE {} CONCURRENTLY ON t (k)", kind), response);
+          Sleep(1s);
+          // The scan misses these changes. Each row takes the key that another had.
+          EXPECT_EQ(logging_writer.Query("BEGIN; UPDATE t SET k = k + 1 WHERE id > 0"), "UPDATE 29999");
+          early_writer.Query("COMMIT");
+          Sleep(5s);
+          EXPECT_EQ(maintaining_writer.Query("BEGIN; UPDATE t SET k = -1 WHERE id = 0"), "UPDATE 1");
+          std::string update_response;
+          maintaining_writer.StartQuery(fmt::format("UPDATE t SET k = -k WHERE id > 0 AND id <= {}", locked_row_count),
+                                        update_response);
+          logging_writer.Query("COMMIT");
+          Sleep(5s);
+          EXPECT_EQ(update_response, fmt::format("UPDATE {}", locked_row_count));
+          EXPECT_EQ(response, "");
+          maintaining_writer.Query(ending);
+          while (response.empty()) Sleep(10ms);
+          EXPECT_EQ(response, "CREATE INDEX");
+          ExpectIndexMatchesTable(builder);
+          VerifyContents(server);
+        });
+      }
+    }
+  }
+}
+
 TEST(ConcurrentIndexTest, FailoverAtAnyMomentLeavesNoWrongIndexAndNoLeakedPage) {
   for (const Duration delay : {0ms, 200ms, 500ms, 900ms, 1500ms}) {
     const auto fail_during_build = [delay](TestServer& first_server) {
