@@ -536,6 +536,32 @@ TEST_F(CellReadTest, TwoAnnouncedKeysOfOneLeafTakeOneRead) {
   });
 }
 
+TEST_F(CellReadTest, DescentsRestartIfSiblingSplitsDuringTheirReads) {
+  RunCellTest([&] {
+    const std::array<uint64_t, 2> keys = {kAbsentKey, kPresentKey + 4 * kLeafKeySpan};
+    storage->SetReadHook([](PageId) {
+      Sleep(1s);
+      return absl::OkStatus();
+    });
+    BackgroundCall change([&] {
+      writer->Run([&](Transaction& transaction) {
+        for (const uint64_t key : keys) transaction.PrefetchForUpdate(tree, MakeKey(key));
+        for (const uint64_t key : keys) {
+          EXPECT_EQ(LockValue(transaction, tree, MakeKey(key)), FindRow(key));
+          ApplyChange(transaction, {key, std::string(kRow.size(), 'n')});
+        }
+      });
+    });
+    storage->SetReadHook(nullptr);
+    writer->Run([&](Transaction& transaction) {
+      for (uint64_t key = 2001; key < 2201; key += 2) ApplyChange(transaction, {key, kRow});
+    });
+    EXPECT_FALSE(change.IsFinished());
+    EXPECT_EQ(change.WaitForSqlState(), "00000");
+    EXPECT_EQ(CountProbe("descent_restarted"), keys.size());
+  });
+}
+
 TEST_F(CellReadTest, CommitFindsItsKeyAfterFrameIsReplacedForAnother) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {
