@@ -29,6 +29,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Old page versions in the cache](decisions/old_version_cache.md)
 - [Compact frames and wide read batches](decisions/compact_frames.md)
 - [The cost of a cold row change](decisions/cold_row_cost.md)
+- [The large ledger at 600 nodes](decisions/large_ledger_limits.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
 - [Five levels of disk space](decisions/disk_space_levels.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)

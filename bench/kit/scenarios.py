@@ -35,5 +35,6 @@ SCENARIOS = {
     "deferred-uniform": Scenario("`interactive` with hexad.defer_locks", 512, is_interactive=True, defers_locks=True),
     "lone": Scenario("one connection", 1),
     "large": Scenario("the large ledger on ordinary connections", 2048, is_large=True),
+    "large-zipf": Scenario("`large` with Zipf accounts", 2048, "zipf", is_large=True),
     "large-pooled": Scenario("the large ledger on 12 pipelined connections", 12, "uniform", 128, 700, is_large=True),
 }

@@ -14,4 +14,15 @@ four alternating runs of `scripts/bench capacity foreign-key --no-peer --duratio
 Every median lies within the older commit's range. The run without reads is too noisy to compare. With a foreign key the writer's CPU has probably risen:
 three of the four older runs took 8.3 to 8.8 us, and all newer ones 9.0 to 9.4 us.
 
+Commit 83463237, in three alternating runs of `scripts/bench failover index --no-peer --duration 5 --scale 0.3`:
+
+| ms | c19c3e76 | 83463237 |
+|---|---|---|
+| The pause of a switchover | 199 (190 to 209) | 202 (198 to 233) |
+| The pause of a killed writer | 133 (91 to 136) | 132 (126 to 132) |
+| p99 around it. A failover has one more round | 117 (92 to 151) | 158 (150 to 201) |
+| The pause of a killed site, which is too noisy to compare | 132 (132 to 748) | 188 (146 to 632) |
+
+A concurrent index build of 3,000,000 rows took 1.2 s on both, with 7% more CPU time on the storage nodes.
+
 Each bug's entry has its costs in availability and format.
