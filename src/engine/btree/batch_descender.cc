@@ -21,6 +21,9 @@ constexpr size_t kMaxRoundCount = 24;
 // A node's keys count as evenly spaced if its bounds differ by less than this, in units of the key's last byte. That
 // holds for serial numbers, and not for keys that have several long columns.
 constexpr uint64_t kMaxInterpolatedRange = uint64_t{1} << 24;
+// The separators of an inner node are nearly evenly spaced even if the keys are random, since its children have similar
+// sizes. The search then starts with steps of this size.
+constexpr uint8_t kFirstStepForSparseKeys = 4;
 constexpr int32_t kStepGrowthFactor = 4;
 constexpr int32_t kMaxStep = kPageBytes;
 // With this few searches, memory latency limits them and not its bandwidth, so each also prefetches the pivot after
@@ -39,6 +42,17 @@ static_assert(2 * kHeadBytes + kMaxKeyBytes <= kPageBytes);
 
 const char* GetCellAddress(const Page& node, size_t index) {
   return GetBoundedAddress(node, LoadPayloadInteger<uint16_t>(node, kSlotArrayOffset + index * kSlotBytes));
+}
+
+void PrefetchSlot(const Page& node, int32_t index) {
+  PrefetchLine(node.payload.data() + kSlotArrayOffset + index * static_cast<ptrdiff_t>(kSlotBytes));
+}
+
+// In units of 2^65. The conversions of signed 64-bit integers need no branch and no library call.
+float ConvertToFloat(__uint128_t value) {
+  const auto high_bits = static_cast<int64_t>(value >> 65);
+  const auto low_bits = static_cast<int64_t>(static_cast<uint64_t>(value >> 1) >> 1);
+  return static_cast<float>(high_bits) + static_cast<float>(low_bits) * 0x1p-63F;
 }
 
 std::string_view GetUncheckedKey(const char* cell) { return GetCellKey({cell, kMaxCellHeaderBytes}); }
@@ -96,6 +110,8 @@ HEXAD_FLATTEN void BatchDescender::RunDescents(BufferPool& pool, LoopIndex loop)
       *entered_end++ = search;
       if (search->count > 0) *(search->max_step > 0 ? predicted_end : unpredicted_end)++ = search;
     }
+    // In a loop of its own, so that the cache misses of the slots overlap.
+    for (Search* const search : std::span(entered, entered_end)) SetPivot(*search, search->pivot);
     SearchNodes({predicted, predicted_end}, {unpredicted, unpredicted_end});
     for (Search* const search : std::span(entered, entered_end)) {
       search->level == 0 ? LeaveLeaf(pool, loop, *search) : LeaveInnerNode(*search);
@@ -164,10 +180,12 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   search.count = search.cell_count;
   search.is_match = false;
   const bool is_predicted = search.predicted_fraction >= 0;
-  search.max_step = is_predicted ? 1 : 0;
+  search.max_step = is_predicted ? search.first_step : 0;
   const float fraction = is_predicted ? search.predicted_fraction : 0.5F;
   const auto pivot = static_cast<int32_t>(fraction * static_cast<float>(search.count));
-  SetPivot(search, std::max(std::min(pivot, search.count - 1), 0));
+  search.pivot = std::max(std::min(pivot, search.count - 1), 0);
+  PrefetchSlot(node, search.pivot);
+  PrefetchNextSlots(search, is_predicted ? 2 * search.max_step : search.count >> 2);
   return true;
 }
 
@@ -183,6 +201,11 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   } else {
     descent.state = State::kMissing;
   }
+}
+
+void BatchDescender::PrefetchNextSlots(const Search& search, int32_t distance) {
+  PrefetchSlot(*search.node, search.pivot - distance);
+  PrefetchSlot(*search.node, search.pivot + distance);
 }
 
 void BatchDescender::SetPivot(Search& search, int32_t pivot) {
@@ -219,6 +242,7 @@ void BatchDescender::NarrowRange(Search& search) {
   } else {
     search.count = (search.count + less_mask) >> 1;
     SetPivot(search, search.begin + (search.count >> 1));
+    PrefetchNextSlots(search, search.count >> 2);
   }
 }
 
@@ -266,16 +290,27 @@ void BatchDescender::PredictPositionInChild(Search& search, size_t child_index) 
   search.is_rightmost &= is_last_child;
   // Ascending keys are inserted at the end of the tree.
   search.predicted_fraction = search.is_rightmost ? 1 : -1;
+  search.first_step = 1;
   const size_t key_bytes = search.descent->key.size();
-  if (is_last_child || key_bytes == 0 || key_bytes > kHeadBytes) return;
-  const size_t padding_bits = 8 * (kHeadBytes - key_bytes);
+  const bool is_short_key = key_bytes > 0 && key_bytes <= kHeadBytes;
+  const bool is_child_inner = search.level > 1;
+  if (is_last_child || !(is_short_key || is_child_inner)) return;
   const KeyHead lower_bound = LoadCellHead(*search.node, child_index);
-  const KeyHead range = (LoadCellHead(*search.node, child_index + 1) - lower_bound) >> padding_bits;
-  if (range == 0 || range >= kMaxInterpolatedRange) return;
-  const KeyHead offset = std::min((search.head - lower_bound) >> padding_bits, range);
-  search.predicted_index = static_cast<uint16_t>(offset);
-  search.predicted_fraction =
-      (static_cast<float>(static_cast<uint32_t>(offset)) + 0.5F) / static_cast<float>(static_cast<uint32_t>(range));
+  const KeyHead head_range = LoadCellHead(*search.node, child_index + 1) - lower_bound;
+  const KeyHead head_offset = std::min(search.head - lower_bound, head_range);
+  const size_t padding_bits = is_short_key ? 8 * (kHeadBytes - key_bytes) : 0;
+  const KeyHead range = head_range >> padding_bits;
+  if (range == 0) return;
+  if (is_short_key && range < kMaxInterpolatedRange) {
+    const auto offset = static_cast<uint32_t>(head_offset >> padding_bits);
+    search.predicted_index = static_cast<uint16_t>(offset);
+    search.predicted_fraction = (static_cast<float>(offset) + 0.5F) / static_cast<float>(static_cast<uint32_t>(range));
+  } else if (const float float_range = ConvertToFloat(head_range);
+             is_child_inner && lower_bound != 0 && float_range > 0) {
+    // An empty separator says nothing about the child's first key.
+    search.predicted_fraction = ConvertToFloat(head_offset) / float_range;
+    search.first_step = kFirstStepForSparseKeys;
+  }
 }
 
 void BatchDescender::LeaveLeaf(BufferPool& pool, LoopIndex loop, Search& search) {

@@ -88,6 +88,8 @@ class BatchDescender {
     uint16_t predicted_index = 0;
     uint16_t cell_count = 0;
     uint8_t level = 0;
+    // The first `max_step` for a predicted position.
+    uint8_t first_step = 1;
     bool is_match = false;
     // No node of this level follows the current one.
     bool is_rightmost;
@@ -100,8 +102,10 @@ class BatchDescender {
 
   // Sets the likely frames of the searches' next nodes, and prefetches them.
   static void PrefetchNodes(FramePool& frames, std::span<Search* const> searches);
-  // Returns true if the node can be searched. Otherwise the descent has stopped, or has to try again.
+  // Returns true if the node can be searched after SetPivot. Otherwise the descent has stopped, or has to try again.
   static bool EnterNode(BufferPool& pool, LoopIndex loop, Search& search);
+  // Prefetches the slots at `distance` from the pivot, one of which the next pivot is likely to need.
+  static void PrefetchNextSlots(const Search& search, int32_t distance);
   static void SetPivot(Search& search, int32_t pivot);
   // Compares the key with the pivot, and chooses the next one.
   template <bool kIsPredicted>
