@@ -62,6 +62,10 @@ it can read no more of the log. Sixteen transactions were no faster.
 merge consumed a run's read-ahead, so the window shrank and leaves were read one by one. Each run now copies up to 512 KiB at a time, within the sorter's memory.
 A shorter load also leaves a shorter log.
 
+**Writers** read each entry's leaf when they locked it, 100 serial reads in a statement of 50 rows, and the slowest statement took 2 to 3 s. They now lock an entry that
+cannot conflict without reading it, and the commit reads all leaves together. In three runs they completed 5,600 to 6,600 statements instead of about 2,000, and the slowest took 0.6 to
+2.0 s. They also compete more with the build, which took 7.8, 12.0 and 12.8 s.
+
 A log that needs no row reads was considered and not built. Writers that maintain the tree would have to erase their entries from the log too, which doubles their random writes.
 
 ## The latency of other commits

@@ -229,6 +229,8 @@ class Transaction {
   virtual bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) = 0;
   // LockAndGet as under kReadCommitted, at either level.
   virtual bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) = 0;
+  // Takes the lock of LockAndGet, but reads no page and observes nothing.
+  virtual void LockKey(TreeId tree, std::string_view key) = 0;
   // Whether locking `key` would have to wait at this moment.
   virtual bool IsLockedByOther(TreeId tree, std::string_view key) = 0;
   // While true, the caller may release the two row locks that it took last as soon as it has examined the row. A

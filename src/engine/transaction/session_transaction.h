@@ -64,6 +64,7 @@ class SessionTransaction final : public Transaction {
   bool LockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
   bool TryLockAndGetSameEntry(TreeId tree, std::string_view key, std::string& value) override;
   bool LockAndGetLatest(TreeId tree, std::string_view key, std::string& value) override;
+  void LockKey(TreeId tree, std::string_view key) override;
   bool IsLockedByOther(TreeId tree, std::string_view key) override;
   void SetLocksProvisional(bool are_provisional) override;
   bool Insert(TreeId tree, std::string_view key, std::string_view value) override;

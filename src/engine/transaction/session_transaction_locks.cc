@@ -80,6 +80,8 @@ bool SessionTransaction::LockAndGetLatest(TreeId tree, std::string_view key, std
   return LockAndGetRow(AddRowToLock(tree, key), /*checks_snapshot=*/false, value);
 }
 
+void SessionTransaction::LockKey(TreeId tree, std::string_view key) { LockRow(AddRowToLock(tree, key)); }
+
 bool SessionTransaction::IsLockedByOther(TreeId tree, std::string_view key) {
   const uint64_t hash = HashKey(tree, key);
   const WriteSet::Row* const row = write_set_.FindRow(tree, key, hash);

@@ -36,7 +36,13 @@ bool ChangeUnfinishedIndex(engine::Transaction& transaction, const Index& index,
     return true;
   }
   // The lock orders this change with the build's repair of the entry.
-  const engine::TreeId tree = index.auxiliary_trees.front();
+  const engine::TreeId tree = GetWrittenTree(index);
+  if (!entry.CanConflict()) {
+    // The commit reads the leaves of all such entries together.
+    transaction.LockKey(tree, entry.key);
+    is_insertion ? transaction.Put(tree, entry.key, entry.value) : transaction.Erase(tree, entry.key);
+    return true;
+  }
   std::string stored_value;
   const bool is_key_used = transaction.LockAndGetLatest(tree, entry.key, stored_value);
   if (!is_insertion) {
@@ -181,15 +187,15 @@ void TableWriter::PrefetchKeys() {
   absl::InlinedVector<const AnnouncedKeys*, 4> scattered_keys;
   for (const AnnouncedKeys& announced : announced_keys_) {
     const std::span keys(announced.keys.data(), row_count);
-    transaction.PrefetchLocks(announced.encoder->GetIndex().tree, keys);
+    transaction.PrefetchLocks(GetWrittenTree(announced.encoder->GetIndex()), keys);
     const auto [first_key, last_key] = std::ranges::minmax_element(keys);
-    if (!transaction.IsRangeInOneCachedLeaf(announced.encoder->GetIndex().tree, *first_key, *last_key)) {
+    if (!transaction.IsRangeInOneCachedLeaf(GetWrittenTree(announced.encoder->GetIndex()), *first_key, *last_key)) {
       scattered_keys.push_back(&announced);
     }
   }
   for (size_t row_index = 0; row_index < row_count; ++row_index) {
     for (const AnnouncedKeys* announced : scattered_keys) {
-      transaction.PrefetchForUpdate(announced->encoder->GetIndex().tree, announced->keys[row_index]);
+      transaction.PrefetchForUpdate(GetWrittenTree(announced->encoder->GetIndex()), announced->keys[row_index]);
     }
   }
 }

@@ -12,6 +12,12 @@
 
 namespace hexad::sql {
 
+// The tree that gets a writer's changes to `index`. See sql/ddl/concurrent_index_build.h.
+inline engine::TreeId GetWrittenTree(const Index& index) {
+  const bool is_maintained = index.state == IndexState::kMaintained || index.state == IndexState::kEnforced;
+  return is_maintained ? index.auxiliary_trees.front() : index.tree;
+}
+
 // Its session's fiber owns it.
 class TableWriter {
  public:

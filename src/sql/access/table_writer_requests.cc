@@ -10,8 +10,8 @@ using Use = engine::SpeculativeReader::Use;
 
 void RequestKey(engine::SpeculativeReader& reader, const Index& index, std::string_view key, Use use,
                 Certainty certainty) {
-  if (certainty == Certainty::kExact) reader.RequestKey(index.tree, key, use);
-  if (certainty == Certainty::kApproximate) reader.RequestLeaf(index.tree, key, use);
+  if (certainty == Certainty::kExact) reader.RequestKey(GetWrittenTree(index), key, use);
+  if (certainty == Certainty::kApproximate) reader.RequestLeaf(GetWrittenTree(index), key, use);
 }
 
 }  // namespace

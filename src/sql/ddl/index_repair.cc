@@ -89,13 +89,11 @@ auto IndexRepair::ListDisagreeingChanges(engine::Transaction& transaction, std::
 
 // Waits only for the first, and so holds no lock that a writer may need meanwhile.
 void IndexRepair::LockEntries(engine::Transaction& transaction, ChangeList& changes, Duration first_lock_timeout) {
-  for (const IndexChange* change : changes) transaction.Prefetch(tree_, change->entry.key);
-  std::string stored_value;
   const auto try_lock = [&](std::string_view key, Duration lock_timeout) {
     if (lock_timeout == engine::kNoWaitLockTimeout && transaction.IsLockedByOther(tree_, key)) return false;
     transaction.BeginStatement(engine::Isolation::kReadCommitted, context_.deadline, lock_timeout);
     try {
-      transaction.LockAndGetLatest(tree_, key, stored_value);
+      transaction.LockKey(tree_, key);
       return true;
     } catch (const engine::Error& error) {
       if (error.sql_state != std::string_view(sql_state::kLockNotAvailable)) throw;
