@@ -57,8 +57,16 @@ void ChunkReplicator::HandleDisconnection(const Node& node) {
   tracker_.DiscardAcknowledgements(node);
 }
 
+// Until the streams have all had their turns, a tenth of the copies would lack a batch that two sites have, and would
+// refuse reads. By the time of its write quorum hardly any does.
+void ChunkReplicator::AdvanceReadableBatches(TimePoint now) {
+  const TimePoint max_append_time = now - 2 * frame_interval_;
+  while (const BatchPointer batch = tracker_.TakeReadableBatch(max_append_time))
+    callbacks_.handle_readable_batch(batch);
+}
+
 void ChunkReplicator::AdvanceBatches(std::unique_lock<std::mutex> lock) {
-  while (const BatchPointer batch = tracker_.TakeReadableBatch()) callbacks_.handle_readable_batch(batch);
+  AdvanceReadableBatches(GetTime());
   BatchPointer batch = tracker_.TakeCompleteBatch();
   if (batch == nullptr) return;
   for (; batch != nullptr; batch = tracker_.TakeCompleteBatch()) callbacks_.handle_complete_batch(batch);
@@ -69,6 +77,8 @@ void ChunkReplicator::AdvanceBatches(std::unique_lock<std::mutex> lock) {
 void ChunkReplicator::ResendIfStuck() {
   const TimePoint now = GetTime();
   const std::scoped_lock lock(mutex_);
+  // No further acknowledgement may come.
+  AdvanceReadableBatches(now);
   const Batch* oldest = tracker_.GetOldestBatch();
   if (oldest == nullptr || now - std::max(oldest->append_time + frame_interval_, last_resend_time_) <
                                context_.state.options.heartbeat_period) {

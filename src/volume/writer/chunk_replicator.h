@@ -80,6 +80,7 @@ class ChunkReplicator : protected AppendStream::Owner {
   // Call before the first AdoptRoute that names `node`.
   AppendStream& AddStream(const Node& node, EventLoop& loop, RelayGroup& relay_group);
   void AdoptRoute(const RoutePointer& route);
+  void AdvanceReadableBatches(TimePoint now);
   // Passes on the batches that have become readable or complete.
   void AdvanceBatches(std::unique_lock<std::mutex> lock);
   // Called once `tracker_` has counted a reply.

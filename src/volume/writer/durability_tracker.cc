@@ -213,12 +213,14 @@ void DurabilityTracker::AdvanceSegment(Segment& segment) const {
   if (chunk != segment.pending.begin()) segment.pending.erase(segment.pending.begin(), chunk);
 }
 
-BatchPointer DurabilityTracker::TakeReadableBatch() {
-  if (readable_site_count_ == 0 || readable_batch_count_ == batches_.size() ||
-      batches_[readable_batch_count_].unreadable_chunk_count > 0) {
+BatchPointer DurabilityTracker::TakeReadableBatch(TimePoint max_append_time) {
+  if (readable_site_count_ == 0 || readable_batch_count_ == batches_.size()) return nullptr;
+  const PendingBatch& next = batches_[readable_batch_count_];
+  if (next.unreadable_chunk_count > 0 || (next.pending_chunk_count > 0 && next.batch->append_time > max_append_time)) {
     return nullptr;
   }
-  return batches_[readable_batch_count_++].batch;
+  ++readable_batch_count_;
+  return next.batch;
 }
 
 BatchPointer DurabilityTracker::TakeCompleteBatch() {

@@ -71,8 +71,9 @@ class DurabilityTracker {
   [[nodiscard]] pb::VerificationTargets ListVerificationTargets(const Node& node) const;
 
   // Returns each batch once, in order, when all of its chunks are on two full voters in the required number of sites,
-  // or have a write quorum. Otherwise returns null. Call it until then before TakeCompleteBatch.
-  BatchPointer TakeReadableBatch();
+  // or have a write quorum. One that was appended after `max_append_time` needs the quorum. Otherwise returns null.
+  // Call it until then before TakeCompleteBatch.
+  BatchPointer TakeReadableBatch(TimePoint max_append_time = TimePoint::max());
   // Removes and returns the oldest batch if all of its chunks have a write quorum; otherwise returns null.
   BatchPointer TakeCompleteBatch();
   // The oldest batch that has not been taken, or null.

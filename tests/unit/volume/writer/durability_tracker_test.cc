@@ -159,6 +159,18 @@ TEST_F(DurabilityTrackerTest, CopyBehindPgclLagsOnlyOnRequest) {
   EXPECT_EQ(tracker_.ListLaggingNodes(kNoDeadline, {}, /*includes_copies_behind=*/false), std::set<size_t>({5}));
 }
 
+TEST_F(DurabilityTrackerTest, RecentBatchIsReadableOnlyWithItsQuorum) {
+  const TimePoint earlier_time = TimePoint() - 1ms;
+  tracker_.SetReadableSiteCount(2);
+  for (uint64_t counter = 1; counter <= 2; ++counter) AddBatch(counter, 0);
+  Acknowledge({0, 4}, 0, 2);
+  EXPECT_EQ(tracker_.TakeReadableBatch(earlier_time), nullptr);
+  Acknowledge({1, 5}, 0, 1);
+  EXPECT_NE(tracker_.TakeReadableBatch(earlier_time), nullptr);
+  EXPECT_EQ(tracker_.TakeReadableBatch(earlier_time), nullptr);
+  EXPECT_NE(tracker_.TakeReadableBatch(TimePoint()), nullptr);
+}
+
 TEST_F(DurabilityTrackerTest, ReadableBatchIsInTwoSitesUnlessOneSuffices) {
   tracker_.SetReadableSiteCount(2);
   for (uint64_t counter = 1; counter <= 2; ++counter) AddBatch(counter, 0);
