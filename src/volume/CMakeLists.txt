@@ -5,6 +5,7 @@ hexad_add_library(volume
     deferred_chunks.cc
     engine_check.cc
     metadata_poller.cc
+    record_table.cc
     tail_index.cc
     topology.cc
     volume_metrics.cc

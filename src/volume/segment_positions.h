@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -44,6 +45,15 @@ class SegmentPositions {
   [[nodiscard]] Lsn GetPosition(SegmentId segment) const {
     const std::unique_lock lock = LockWithSpinning(mutex_);
     return segment < positions_.size() ? positions_[segment] : Lsn();
+  }
+
+  // For each of `page_ids`, its segment's.
+  void GetPositions(std::span<const PageId> page_ids, std::vector<Lsn>& positions) const {
+    positions.resize(page_ids.size());
+    const std::unique_lock lock = LockWithSpinning(mutex_);
+    std::ranges::transform(page_ids, positions.begin(), [this](PageId page_id) {
+      return page_id.segment < positions_.size() ? positions_[page_id.segment] : Lsn();
+    });
   }
 
   [[nodiscard]] std::vector<Lsn> ListPositions() const {

@@ -55,31 +55,18 @@ void TailIndex::RaiseReadableLsn(Lsn lsn) {
   }
   if (dropped_entries.empty()) return;
   indexed_entry_count_ -= std::min(indexed_entry_count_, dropped_entries.size());
-  DropRecords(dropped_entries.back().GetEnd());
+  records_.DropRecords(dropped_entries.back().GetEnd());
 }
 
 void TailIndex::ReplaceRanges(Lsn readable_lsn, std::vector<Range> ranges) {
   const std::scoped_lock lock(index_mutex_, entries_mutex_);
-  DropRecords(Lsn::GetMax());
+  records_.DropRecords(Lsn::GetMax());
   indexed_entry_count_ = 0;
   indexed_lsn_ = Lsn();
   entries_.clear();
   for (Range& range : ranges) entries_.push_back({std::move(range)});
   readable_lsn_ = readable_lsn;
   is_empty_ = entries_.empty();
-}
-
-void TailIndex::DropRecords(Lsn last_lsn) {
-  if (!records_.empty() && records_.back().record.lsn <= last_lsn) {
-    first_record_number_ += records_.size();
-    records_.clear();
-    newest_numbers_.clear();
-  }
-  for (; !records_.empty() && records_.front().record.lsn <= last_lsn; records_.pop_front(), ++first_record_number_) {
-    const PageId page_id = records_.front().record.page;
-    const auto newest = newest_numbers_.find({page_id.segment, page_id.index});
-    if (newest->second == first_record_number_) newest_numbers_.erase(newest);
-  }
 }
 
 std::vector<BatchPointer> TailIndex::ListBatches(Lsn last_lsn) const {
@@ -109,29 +96,41 @@ void TailIndex::IndexEntries(Lsn snapshot) {
         std::string& body = *entry.decompressed_bodies.emplace_back(std::make_unique<std::string>());
         const absl::Status status = DecodeRecords(*chunk, body, decoded_records_);
         HEXAD_CHECK(status.ok(), "{}", GetMessage(status));
-        for (const RedoRecord& record : decoded_records_) {
-          uint64_t& newest_number = newest_numbers_[{record.page.segment, record.page.index}];
-          records_.push_back({record, std::exchange(newest_number, first_record_number_ + records_.size())});
-        }
+        records_.AddRecords(decoded_records_);
       }
     }
   }
 }
 
 std::shared_ptr<const PageTail> TailIndex::LookUpPage(PageId page_id, Lsn snapshot) {
-  if (IsBugInjected("read_ignores_tail_index")) return nullptr;
   const std::unique_lock lock = LockWithSpinning(index_mutex_);
   IndexEntries(snapshot);
-  const auto newest = newest_numbers_.find({page_id.segment, page_id.index});
-  if (newest == newest_numbers_.end()) return nullptr;
-  absl::InlinedVector<RedoRecord, 8> records;
-  for (uint64_t number = newest->second; number >= first_record_number_;) {
-    const auto& [record, previous_number] = records_[number - first_record_number_];
-    number = previous_number;
-    if (record.lsn > snapshot) continue;
-    records.push_back(record);
-    if (InitializesPage(record.operations)) break;
+  return CreatePageTail(page_id, snapshot);
+}
+
+void TailIndex::FindPageTails(std::span<const PageId> page_ids, Lsn snapshot,
+                              std::vector<std::shared_ptr<const PageTail>>& tails) {
+  tails.assign(page_ids.size(), nullptr);
+  if (is_empty_) return;
+  // The processor cache misses of a slice overlap, and RaiseReadableLsn waits for one slice only.
+  constexpr size_t kSliceSize = 32;
+  for (size_t first = 0; first < page_ids.size(); first += kSliceSize) {
+    const std::span slice = page_ids.subspan(first, std::min(kSliceSize, page_ids.size() - first));
+    const std::unique_lock lock = LockWithSpinning(index_mutex_);
+    IndexEntries(snapshot);
+    records_.PrefetchRecords(slice);
+    for (size_t index = 0; index < slice.size(); ++index) tails[first + index] = CreatePageTail(slice[index], snapshot);
   }
+}
+
+std::shared_ptr<const PageTail> TailIndex::CreatePageTail(PageId page_id, Lsn snapshot) const {
+  if (IsBugInjected("read_ignores_tail_index")) return nullptr;
+  absl::InlinedVector<RedoRecord, 8> records;
+  records_.VisitRecords(page_id, [&](const RedoRecord& record) {
+    if (record.lsn > snapshot) return true;
+    records.push_back(record);
+    return !InitializesPage(record.operations);
+  });
   std::ranges::reverse(records);
   return records.empty() ? nullptr : std::make_shared<const PageTail>(records);
 }

@@ -8,11 +8,11 @@
 #include <string>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/status/status.h"
 #include "protocol/redo_record.h"
 #include "volume/batch.h"
+#include "volume/record_table.h"
 #include "volume/segment_positions.h"
 
 namespace hexad::volume {
@@ -72,6 +72,9 @@ class TailIndex {
   std::shared_ptr<const PageTail> FindPageTail(PageId page_id, Lsn snapshot) {
     return is_empty_ ? nullptr : LookUpPage(page_id, snapshot);
   }
+  // The same for each of `page_ids`, at a lower cost for each.
+  void FindPageTails(std::span<const PageId> page_ids, Lsn snapshot,
+                     std::vector<std::shared_ptr<const PageTail>>& tails);
 
  private:
   struct Entry {
@@ -81,17 +84,11 @@ class TailIndex {
     // Those of its log batches that are compressed, once they are indexed.
     std::vector<std::unique_ptr<std::string>> decompressed_bodies;
   };
-  // Records are numbered consecutively from 1, over all time.
-  struct IndexedRecord {
-    RedoRecord record;
-    // Of the page's previous record. One below `first_record_number_` has been dropped.
-    uint64_t previous_number;
-  };
 
   std::shared_ptr<const PageTail> LookUpPage(PageId page_id, Lsn snapshot);
   // These need `index_mutex_`.
   void IndexEntries(Lsn snapshot);
-  void DropRecords(Lsn last_lsn);
+  [[nodiscard]] std::shared_ptr<const PageTail> CreatePageTail(PageId page_id, Lsn snapshot) const;
 
   SegmentPositions& positions_;
   alignas(64) std::atomic<bool> is_empty_ = true;
@@ -101,10 +98,7 @@ class TailIndex {
   alignas(64) std::mutex index_mutex_;
   size_t indexed_entry_count_ = 0;
   Lsn indexed_lsn_;
-  std::deque<IndexedRecord> records_;
-  uint64_t first_record_number_ = 1;
-  // The number of each page's newest record.
-  absl::flat_hash_map<std::pair<SegmentId, PageIndex>, uint64_t> newest_numbers_;
+  RecordTable records_;
   std::vector<RedoRecord> decoded_records_;
 
   alignas(64) mutable std::mutex entries_mutex_;

@@ -4,10 +4,12 @@
 #include <functional>
 #include <numeric>
 
+#include "absl/container/inlined_vector.h"
 #include "protocol/checksum.h"
 #include "protocol/cuts.h"
 #include "protocol/page_outline.h"
 #include "protocol/read_batch.h"
+#include "protocol/read_versions.h"
 #include "runtime/fiber.h"
 #include "storage/pages/cleaning_policy.h"
 #include "storage/pages/page_builder.h"
@@ -206,22 +208,31 @@ absl::Status VolumeService::HandleReadPage(const pb::ReadPageRequest& request, p
 }
 
 absl::Status VolumeService::HandleReadBatch(const pb::ReadBatchRequest& request, pb::ReadBatchReply& reply) {
-  std::vector<BatchedRead> reads;
+  const Lsn snapshot_lsn = Lsn::FromValue(request.snapshot_lsn());
+  absl::InlinedVector<ReadableVersion, 32> versions;
+  pb::SegmentVersion segment_version;
+  segment_version.set_snapshot_lsn(request.snapshot_lsn());
+  for (std::string_view input = request.versions(); !input.empty();) {
+    const std::optional<BatchedVersion> version = ConsumeVersion(input, snapshot_lsn);
+    if (!version || versions.size() == kMaxBatchReadCount) {
+      return MakeError(absl::StatusCode::kInvalidArgument, "version {} is malformed, or beyond the limit of {}",
+                       versions.size(), kMaxBatchReadCount);
+    }
+    segment_version.set_segment(version->segment);
+    segment_version.set_copy_id(version->copy_id);
+    segment_version.set_required_scl(version->required_scl.GetValue());
+    versions.push_back({FindVersion(segment_version).value_or(nullptr), snapshot_lsn});
+  }
+  absl::InlinedVector<BatchedRead, 32> reads;
   for (std::string_view input = request.reads(); !input.empty();) {
     const std::optional<BatchedRead> read = ConsumeRead(input);
-    if (!read || std::cmp_greater_equal(read->version_index, request.versions_size()) ||
-        reads.size() == kMaxBatchReadCount) {
+    if (!read || read->version_index >= versions.size() || reads.size() == kMaxBatchReadCount) {
       return MakeError(absl::StatusCode::kInvalidArgument, "read {} is malformed, or beyond the limit of {}",
                        reads.size(), kMaxBatchReadCount);
     }
     reads.push_back(*read);
   }
   page_read_count_ += reads.size();
-  std::vector<ReadableVersion> versions;
-  versions.reserve(request.versions_size());
-  for (const pb::SegmentVersion& version : request.versions()) {
-    versions.push_back({FindVersion(version).value_or(nullptr), Lsn::FromValue(version.snapshot_lsn())});
-  }
   const TimePoint start_time = GetTime();
   batch_executor_.ExecuteReads(versions, reads, *reply.mutable_results());
   ++read_batch_count_;

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <bit>
 
-#include "absl/cleanup/cleanup.h"
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/inlined_vector.h"
 #include "protocol/compact_cell.h"
+#include "protocol/read_versions.h"
 #include "protocol/storage.pb.h"
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
@@ -34,6 +33,9 @@ constexpr Duration kRelayedRequestInterval = 20us;
 constexpr Duration kRelayMessageInterval = 150us;
 constexpr int kMaxRoundTripsPerInterval = 2;
 constexpr Duration kMaxWideBatchInterval = 8ms;
+// A high latency through relays is a sign of busy machines, and the interval then grows to half of it, within these.
+constexpr int kMaxIntervalFactor = 4;
+constexpr Duration kMaxRelayedBatchInterval = 16ms;
 // A reply waits at its relay for the others of its message for half of the median latency, within these limits.
 constexpr Duration kMinReplyDelay = 100us;
 constexpr Duration kMaxReplyDelay = 3ms;
@@ -43,8 +45,10 @@ constexpr Duration kHedgeCheckPeriod = 2ms;
 constexpr int kProbeAttempt = -1;
 // One in this many reads may be duplicated.
 constexpr size_t kReadsPerProbe = 16;
-// Holds the versions of a typical request.
-constexpr size_t kArenaBlockBytes = 2048;
+// Of a read in a request, and of its version.
+constexpr size_t kTypicalEncodingBytes = 24;
+// In reads.
+constexpr ptrdiff_t kPrefetchDistance = 8;
 
 }  // namespace
 
@@ -52,15 +56,17 @@ struct BatchReader::Request {
   [[nodiscard]] bool IsProbe() const { return earlier_attempt_count == kProbeAttempt; }
 
   const Node* node = nullptr;
-  alignas(8) std::array<char, kArenaBlockBytes> arena_block;
-  google::protobuf::Arena arena{arena_block.data(), arena_block.size()};
-  pb::ReadBatchRequest& message = *google::protobuf::Arena::CreateMessage<pb::ReadBatchRequest>(&arena);
+  // These three are unused once the request has been sent.
+  pb::ReadBatchRequest message;
+  BatchedVersion last_version;
+  size_t version_count = 0;
   // Constant once the request has been sent.
   std::vector<Read> reads;
   // How many copies each of the reads has asked before, or at most 0 if the request goes through a relay.
   int earlier_attempt_count = 0;
   Lsn snapshot;
   TimePoint start_time;
+  bool is_relayed = false;
   bool is_overdue = false;
   // Whichever is set first has passed the unanswered reads on.
   bool is_hedged = false;
@@ -71,7 +77,7 @@ struct BatchReader::Batch {
   Lsn snapshot;
   size_t read_count = 0;
   std::vector<RequestPointer> requests;
-  // By node and attempt count, as each attempt has its own timeout and path.
+  // By node and attempt count, as each attempt has its own timeout and path. First attempts are in `first_requests_`.
   absl::flat_hash_map<std::pair<const Node*, int>, Request*> open_requests;
 };
 
@@ -138,14 +144,18 @@ void BatchReader::Run() {
       continue;
     }
     // A lone read takes no extra hop.
-    const Duration message_interval =
-        SendBatch(reads, is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count);
+    const bool uses_relays = is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count;
+    const Duration message_interval = SendBatch(reads, uses_relays);
     std::unique_lock lock = LockWithSpinning(mutex_);
     is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
     const Duration latency = selector_.GetMedianLatency();
+    const Duration wide_interval =
+        uses_relays ? std::clamp(latency / 2, message_interval, kMaxIntervalFactor * message_interval)
+                    : message_interval;
     const Duration interval =
         std::max(std::clamp<Duration>(latency / kBatchesPerRoundTrip, kMinBatchInterval, kMaxBatchInterval),
-                 std::min({message_interval, kMaxRoundTripsPerInterval * latency, kMaxWideBatchInterval}));
+                 std::min({wide_interval, kMaxRoundTripsPerInterval * latency,
+                           uses_relays ? kMaxRelayedBatchInterval : kMaxWideBatchInterval}));
     lock.unlock();
     if (is_paced) {
       SleepUntil(start_time + interval);
@@ -171,7 +181,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
     const RequestPointer request = pointer.lock();
     if (request == nullptr || request->is_finished) return true;
     const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
-    if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay() &&
+    if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay(request->is_relayed) &&
         !selector_.MayHedge(*request->node)) {
       return false;
     }
@@ -212,42 +222,51 @@ std::pair<RoutePointer, MemberSet> BatchReader::SelectMembers(const Read& read, 
   return {route, selector_.SelectQuickMembers(*route, members, complete_members, now)};
 }
 
-void BatchReader::AddRead(Batch& batch, Read read, const ReadTarget& target, Lsn required_scl,
+void BatchReader::AddRead(Batch& batch, Read&& read, const ReadTarget& target, Lsn required_scl,
                           int earlier_attempt_count) {
-  Request*& request = batch.open_requests[{target.node, earlier_attempt_count}];
+  if (target.node_index >= first_requests_.size()) first_requests_.resize(size_t{target.node_index} + 1);
+  Request*& request = earlier_attempt_count == 0 ? first_requests_[target.node_index]
+                                                 : batch.open_requests[{target.node, earlier_attempt_count}];
   if (request == nullptr || request->reads.size() == kMaxBatchReadCount) {
-    request = batch.requests.emplace_back(std::make_shared_for_overwrite<Request>()).get();
+    request = batch.requests.emplace_back(std::make_shared<Request>()).get();
     request->node = target.node;
     request->earlier_attempt_count = earlier_attempt_count;
-    request->reads.reserve(std::min({batch.read_count, 2 * typical_read_count_, kMaxBatchReadCount}));
+    const size_t capacity = std::min({batch.read_count, 2 * typical_read_count_, kMaxBatchReadCount});
+    request->reads.reserve(capacity);
+    request->message.set_snapshot_lsn(batch.snapshot.GetValue());
+    request->message.mutable_versions()->reserve(capacity * kTypicalEncodingBytes);
+    request->message.mutable_reads()->reserve(capacity * kTypicalEncodingBytes);
   }
-  auto& versions = *request->message.mutable_versions();
-  if (versions.empty() || versions.rbegin()->segment() != read.page_id.segment ||
-      versions.rbegin()->copy_id() != target.copy_id) {
-    pb::SegmentVersion& version = *versions.Add();
-    version.set_segment(read.page_id.segment);
-    version.set_copy_id(target.copy_id);
-    version.set_snapshot_lsn(batch.snapshot.GetValue());
-    version.set_required_scl(required_scl.GetValue());
+  const BatchedVersion version{read.page_id.segment, target.copy_id, required_scl};
+  if (request->version_count == 0 || version != request->last_version) {
+    AppendVersion(version, batch.snapshot, *request->message.mutable_versions());
+    request->last_version = version;
+    ++request->version_count;
   }
-  AppendRead({static_cast<size_t>(versions.size() - 1), read.page_id.index, read.GetSentQuery()},
-             *request->message.mutable_reads());
+  AppendRead({request->version_count - 1, read.page_id.index, read.GetSentQuery()}, *request->message.mutable_reads());
   request->reads.push_back(std::move(read));
+  PrefetchBytes<PrefetchLineToWrite>(
+      {reinterpret_cast<const char*>(std::to_address(request->reads.end())), sizeof(Read)});
 }
 
 Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   Batch batch{.read_count = reads.size()};
   for (const Read& read : reads) batch.snapshot = std::max(batch.snapshot, read.min_snapshot);
   if (IsBugInjected("early_batch_position") && !reads.empty()) batch.snapshot = reads.front().min_snapshot;
-  for (Read& read : reads) read.tail = state_.tail_index.FindPageTail(read.page_id, batch.snapshot);
-  // Each has the segment and the index of a read.
+  std::vector<PageId> page_ids(reads.size());
+  std::ranges::transform(reads, page_ids.begin(), &Read::page_id);
+  std::vector<std::shared_ptr<const PageTail>> tails;
+  state_.tail_index.FindPageTails(page_ids, batch.snapshot, tails);
+  // Read after the snapshot was committed and the tails were found, so they cover every other record up to there (I7).
+  std::vector<Lsn> required_scls;
+  state_.segment_positions.GetPositions(page_ids, required_scls);
+  // Each has the segment and the index of a read. With relays, few reads share a segment or need SelectMembers.
   std::vector<std::pair<SegmentId, uint32_t>> order;
   order.reserve(reads.size());
-  for (const Read& read : reads) order.emplace_back(read.page_id.segment, order.size());
-  std::ranges::sort(order);
+  for (const PageId page_id : page_ids) order.emplace_back(page_id.segment, order.size());
+  if (!uses_relays) std::ranges::sort(order);
 
   const TimePoint now = GetTime();
-  std::vector<ReadDelivery> failures;
   SiteOrder site_order{};
   Duration max_reply_delay{};
   if (uses_relays) {
@@ -261,12 +280,16 @@ Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   size_t first_attempt_count = 0;
   for (auto next = order.begin(); next != order.end();) {
     const SegmentId segment = next->first;
-    // Read after the snapshot was committed and the tails were found, so it covers every other record up to there (I7).
-    const Lsn required_scl = state_.segment_positions.GetPosition(segment);
+    const Lsn required_scl = required_scls[next->second];
+    if (order.end() - next > kPrefetchDistance && next[kPrefetchDistance].first < segment_targets_.size()) {
+      PrefetchBytes(
+          {reinterpret_cast<const char*>(&segment_targets_[next[kPrefetchDistance].first]), sizeof(SegmentTargets)});
+    }
     const SegmentTargets* const targets = uses_relays ? FindSegmentTargets(segment, required_scl, now) : nullptr;
     std::optional<std::pair<RoutePointer, MemberSet>> first_choices;
     for (; next != order.end() && next->first == segment; ++next) {
       Read& read = reads[next->second];
+      read.tail = std::move(tails[next->second]);
       int attempt_count = std::popcount(read.asked_members);
       const ReadTarget* const known_target =
           targets == nullptr || attempt_count >= kMaxAttemptCount - 1
@@ -281,7 +304,7 @@ Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       }
       if (target.node == nullptr) {
         RecordProbe("volume.batched_read_failed");
-        failures.push_back({read.ticket});
+        GetCurrentCaller().deliveries.AddDelivery({read.ticket});
         continue;
       }
       read.asked_members |= GetMemberBit(target.member);
@@ -294,7 +317,7 @@ Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
       if (targets != nullptr && next->second % kReadsPerProbe == 0) {
         if (const ReadTarget* const probe_target = targets->TakeProbeTarget(read.asked_members, node_states_)) {
           RecordProbe("volume.node_probed");
-          AddRead(batch, read, *probe_target, required_scl, kProbeAttempt);
+          AddRead(batch, Read(read), *probe_target, required_scl, kProbeAttempt);
         }
       }
       AddRead(batch, std::move(read), target, required_scl, attempt_count);
@@ -306,10 +329,10 @@ Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
   for (const RequestPointer& request : batch.requests) {
     const bool is_relayed = uses_relays && request->earlier_attempt_count <= 0;
     relayed_count += is_relayed ? 1 : 0;
+    first_requests_[request->node->index] = nullptr;
     SendRequest(request, batch.snapshot, is_relayed);
   }
   const auto message_count = static_cast<int64_t>(relays_.SendCalls(max_reply_delay));
-  DeliverReads(failures);
   return (std::ssize(batch.requests) - relayed_count) * kRequestInterval +
          std::max(relayed_count * kRelayedRequestInterval, message_count * kRelayMessageInterval);
 }
@@ -317,6 +340,7 @@ Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
 void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed) {
   counters_.request_count += request->reads.size();
   request->snapshot = snapshot;
+  request->is_relayed = is_relayed;
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
   selector_.StartRequest(*request->node, request->IsProbe() ? 0 : request->reads.size(), request->start_time);
@@ -360,13 +384,11 @@ absl::Status BatchReader::DeliverResults(const Request& request, std::string_vie
   counters_.received_bytes += body.size();
   // Another loop wrote these.
   PrefetchBytes({reinterpret_cast<const char*>(request.reads.data()), request.reads.size() * sizeof(Read)});
-  const auto reply = std::make_shared<pb::ReadBatchReply>();
-  HEXAD_RETURN_IF_ERROR(ParseMessage(body, *reply));
-  if (reply->results().empty()) return absl::UnavailableError("the node refused every read");
-  absl::InlinedVector<ReadDelivery, 16> deliveries;
-  deliveries.reserve(request.reads.size());
-  const absl::Cleanup deliver_reads = [&] { DeliverReads(deliveries); };
-  for (std::string_view input = reply->results(); !input.empty();) {
+  pb::ReadBatchReply reply;
+  HEXAD_RETURN_IF_ERROR(ParseMessage(body, reply));
+  if (reply.results().empty()) return absl::UnavailableError("the node refused every read");
+  DeliveryQueue& deliveries = GetCurrentCaller().deliveries;
+  for (std::string_view input = deliveries.StoreReply(std::move(*reply.mutable_results())); !input.empty();) {
     const std::optional<ReadResult> result = ConsumeReadResult(input);
     if (!result || result->read_index >= request.reads.size() || result->GetLsn() > request.snapshot ||
         !result->IsValid(request.reads[result->read_index].GetSentQuery())) {
@@ -374,7 +396,7 @@ absl::Status BatchReader::DeliverResults(const Request& request, std::string_vie
     }
     answered.set(result->read_index);
     const Read& read = request.reads[result->read_index];
-    deliveries.push_back({read.ticket, result, read.tail, reply});
+    deliveries.AddDelivery({read.ticket, result, read.tail});
   }
   return absl::OkStatus();
 }

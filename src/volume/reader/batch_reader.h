@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/spin_lock.h"
 #include "volume/reader/copy_selector.h"
 #include "volume/reader/pending_reads.h"
 #include "volume/reader/read_counters.h"
@@ -61,12 +62,13 @@ class BatchReader {
   struct Request;
   struct Batch;
   using RequestPointer = std::shared_ptr<Request>;
-  // The state of one loop that starts reads.
+  // The state of one loop that starts reads or receives their results.
   struct Caller {
     explicit Caller(EventLoop& loop) : pending_reads(loop) {}
 
     Caller* next = nullptr;
     PendingReads pending_reads;
+    DeliveryQueue deliveries;
     // The loop queues these together, after its current tasks.
     std::vector<Read> unqueued_reads;
   };
@@ -84,7 +86,7 @@ class BatchReader {
   // The quickest candidates, if there are any.
   std::pair<RoutePointer, MemberSet> SelectMembers(const Read& read, Lsn required_scl, TimePoint now);
   // Adds `read` to the batch's request to `target`. `earlier_attempt_count` is as in Request.
-  void AddRead(Batch& batch, Read read, const ReadTarget& target, Lsn required_scl, int earlier_attempt_count);
+  void AddRead(Batch& batch, Read&& read, const ReadTarget& target, Lsn required_scl, int earlier_attempt_count);
   void SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed);
   // Adds the reads of the overdue requests that may be hedged. Returns when to call it again.
   TimePoint CollectOverdueReads(std::vector<Read>& reads);
@@ -118,6 +120,8 @@ class BatchReader {
   std::vector<SegmentTargets> segment_targets_;
   // As of the current batch. See CopySelector::ClassifyNodes.
   std::vector<NodeState> node_states_;
+  // By Node::index: the current batch's request for first attempts, or null.
+  std::vector<Request*> first_requests_;
   size_t typical_read_count_ = 1;
 };
 

@@ -29,13 +29,18 @@ constexpr double kMinProbeBudget = -32;
 // A request that is slower than both this delay and this multiple of the median is hedged even beyond the budget.
 constexpr Duration kStalledNodeDelay = 300ms;
 constexpr int kStalledNodeFactor = 32;
+// The same through a relay, whose stall alone can exhaust the budget.
+constexpr Duration kStalledRelayDelay = 80ms;
+constexpr int kStalledRelayFactor = 8;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
 // A node is slow if its expected delay exceeds this multiple of the median node's by the margin.
 constexpr int kSlowNodeFactor = 2;
 constexpr Duration kSlowNodeMargin = 1ms;
+// A node that has answered nothing for this multiple of the median latency is probably paused now.
+constexpr double kSilentNodeFactor = 1.5;
 // The time over which that delay is averaged, and the largest weight of one sample.
-constexpr Duration kDelayAveragingPeriod = 500ms;
+constexpr Duration kDelayAveragingPeriod = 2s;
 constexpr double kMaxDelaySampleWeight = 0.25;
 // A node that gets no reads is probed this often, if it is avoided and if it is not.
 constexpr Duration kAvoidedNodeProbePeriod = 100ms;
@@ -111,7 +116,9 @@ void CopySelector::ClassifyNodes(size_t node_count, TimePoint now, std::vector<N
   for (const NodeLoad& load : loads_) {
     const bool is_slow = load.expected_delay > max_delay;
     const bool is_failing = now < load.avoid_until;
-    states.push_back({.is_avoided = is_slow || is_failing || load.overdue_count > 0,
+    const bool is_silent = load.outstanding_count > 0 && median_latency_ > Duration::zero() &&
+                           now - load.progress_time > kSilentNodeFactor * median_latency_;
+    states.push_back({.is_avoided = is_slow || is_failing || is_silent || load.overdue_count > 0,
                       .needs_probe = hedge_budget_ > kMinProbeBudget && load.outstanding_count == 0 && !is_failing &&
                                      now >= load.progress_time + (is_slow ? kAvoidedNodeProbePeriod : kProbePeriod),
                       .expected_delay = load.expected_delay});
@@ -141,8 +148,9 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
 }
 
 // The late replies of one stalled node raise `hedge_delay_`, and only a general slowdown raises the median.
-Duration CopySelector::GetMaxHedgeDelay() const {
-  return std::min(GetHedgeDelay(2), std::max(kStalledNodeDelay, kStalledNodeFactor * median_latency_));
+Duration CopySelector::GetMaxHedgeDelay(bool is_relayed) const {
+  return std::min(GetHedgeDelay(2), is_relayed ? std::max(kStalledRelayDelay, kStalledRelayFactor * median_latency_)
+                                               : std::max(kStalledNodeDelay, kStalledNodeFactor * median_latency_));
 }
 
 bool CopySelector::MayHedge(const Node& node) {

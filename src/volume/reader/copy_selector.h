@@ -10,7 +10,7 @@ namespace hexad::volume {
 
 // How the next batch treats a node.
 struct NodeState {
-  // It is overdue, has failed recently, or is far slower than most nodes.
+  // It is overdue or silent, has failed recently, or is far slower than most nodes.
   bool is_avoided = false;
   // Its latency should be measured, with a duplicate of a read that another node gets too.
   bool needs_probe = false;
@@ -44,7 +44,7 @@ class CopySelector {
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
   [[nodiscard]] Duration GetRelayedHedgeDelay() const { return relayed_hedge_delay_; }
   // How long a request waits for its hedge while MayHedge is false.
-  [[nodiscard]] Duration GetMaxHedgeDelay() const;
+  [[nodiscard]] Duration GetMaxHedgeDelay(bool is_relayed = false) const;
   [[nodiscard]] bool HasHedgeBudget() const { return hedge_budget_ >= 0; }
   // True within the budget, and if the last request to `node` has failed, as a delay is then no general slowdown.
   [[nodiscard]] bool MayHedge(const Node& node);

@@ -1,7 +1,6 @@
 #include "volume/reader/pending_reads.h"
 
 #include <algorithm>
-#include <mutex>
 
 #include "protocol/compact_cell.h"
 #include "runtime/probe.h"
@@ -34,18 +33,33 @@ void StoredQuery::AssignQuery(const std::optional<CellQuery>& query) {
   may_insert_ = query->may_insert;
 }
 
-void DeliverReads(std::span<ReadDelivery> deliveries) {
-  for (auto first = deliveries.begin(); first != deliveries.end(); ++first) {
-    PendingReads* const owner = first->ticket.owner;
-    if (owner == nullptr) continue;
-    std::unique_lock lock(owner->lock_);
-    const bool was_empty = owner->queued_deliveries_.empty();
-    for (ReadDelivery& delivery : std::span(first, deliveries.end())) {
-      if (delivery.ticket.owner == owner) owner->queued_deliveries_.push_back(std::exchange(delivery, {}));
-    }
-    lock.unlock();
-    if (was_empty) EventLoop::GetCurrent()->Post([owner] { owner->loop_.Post([owner] { owner->FinishReads(); }); });
+std::string_view DeliveryQueue::StoreReply(std::string reply) {
+  ScheduleFlush();
+  return replies_->emplace_front(std::move(reply));
+}
+
+void DeliveryQueue::AddDelivery(ReadDelivery delivery) {
+  ScheduleFlush();
+  auto recipient = std::ranges::find(recipients_, delivery.ticket.owner, &Recipient::owner);
+  if (recipient == recipients_.end()) recipient = recipients_.insert(recipient, {delivery.ticket.owner});
+  if (recipient->deliveries.empty()) recipient->deliveries.reserve(2 * recipient->previous_count);
+  recipient->deliveries.push_back(std::move(delivery));
+}
+
+void DeliveryQueue::ScheduleFlush() {
+  if (replies_ != nullptr) return;
+  replies_ = std::make_shared<std::forward_list<std::string>>();
+  EventLoop::GetCurrent()->Post([this] { Flush(); });
+}
+
+void DeliveryQueue::Flush() {
+  for (auto& [owner, deliveries, previous_count] : recipients_) {
+    if (deliveries.empty()) continue;
+    previous_count = deliveries.size();
+    owner->loop_.Post(
+        [owner, deliveries = std::exchange(deliveries, {}), replies = replies_] { owner->FinishReads(deliveries); });
   }
+  replies_ = nullptr;
 }
 
 ReadTicket PendingReads::AddRead(const std::optional<CellQuery>& query, Page& page, Volume::ReadCallback callback) {
@@ -63,28 +77,24 @@ ReadTicket PendingReads::AddRead(const std::optional<CellQuery>& query, Page& pa
   return {this, slot_index, slot.generation};
 }
 
-void PendingReads::FinishReads() {
-  {
-    const std::scoped_lock lock(lock_);
-    deliveries_.swap(queued_deliveries_);
-  }
+void PendingReads::FinishReads(std::span<const ReadDelivery> deliveries) {
   // The processor cache misses of the reads overlap, in stages.
   constexpr size_t kStageDistance = 4;
-  const auto prefetch_slot = [this](size_t index) {
-    if (index >= deliveries_.size()) return;
-    PrefetchLine(&slots_[deliveries_[index].ticket.slot_index]);
-    PrefetchLine(&slots_[deliveries_[index].ticket.slot_index].callback);
+  const auto prefetch_slot = [&](size_t index) {
+    if (index >= deliveries.size()) return;
+    PrefetchLine(&slots_[deliveries[index].ticket.slot_index]);
+    PrefetchLine(&slots_[deliveries[index].ticket.slot_index].callback);
   };
-  const auto prefetch_page = [this](size_t index) {
-    if (index >= deliveries_.size() || !deliveries_[index].result) return;
-    deliveries_[index].result->PrefetchPage(*slots_[deliveries_[index].ticket.slot_index].page);
+  const auto prefetch_page = [&](size_t index) {
+    if (index >= deliveries.size() || !deliveries[index].result) return;
+    deliveries[index].result->PrefetchPage(*slots_[deliveries[index].ticket.slot_index].page);
   };
   for (size_t index = 0; index < 2 * kStageDistance; ++index) prefetch_slot(index);
   for (size_t index = 0; index < kStageDistance; ++index) prefetch_page(index);
-  for (size_t index = 0; index < deliveries_.size(); ++index) {
+  for (size_t index = 0; index < deliveries.size(); ++index) {
     prefetch_slot(index + 2 * kStageDistance);
     prefetch_page(index + kStageDistance);
-    const auto& [ticket, result, tail, reply] = deliveries_[index];
+    const auto& [ticket, result, tail] = deliveries[index];
     Slot& slot = slots_[ticket.slot_index];
     if (slot.generation != ticket.generation) continue;
     ++slot.generation;
@@ -93,7 +103,6 @@ void PendingReads::FinishReads() {
     // The callback may start a read, which reuses or moves the slot.
     std::exchange(slot.callback, nullptr)(is_valid);
   }
-  deliveries_.clear();
 }
 
 }  // namespace hexad::volume

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <forward_list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,7 +12,6 @@
 #include "protocol/read_batch.h"
 #include "runtime/event_loop.h"
 #include "runtime/processor.h"
-#include "runtime/spin_lock.h"
 #include "volume/tail_index.h"
 #include "volume/volume.h"
 
@@ -51,13 +51,30 @@ struct ReadDelivery {
   // Valid for the read's query. Nothing if the read has failed.
   std::optional<ReadResult> result;
   std::shared_ptr<const PageTail> tail;
-  // Keeps the memory of the result's views alive.
-  std::shared_ptr<const void> reply;
 };
 
-// Passes each result to the loop that started its read. A loop is woken once for all that the caller's loop delivers in
-// its current turn, such as the replies in one message of a relay.
-void DeliverReads(std::span<ReadDelivery> deliveries);
+// Passes results to the loops that started their reads. Each of those is woken once for all that this queue's loop
+// delivers in one turn, such as the replies in one message of a relay. Used on one loop only, and never destroyed.
+class DeliveryQueue {
+ public:
+  // Returns a view of `reply` that is valid until the results that are added in this turn have been used.
+  std::string_view StoreReply(std::string reply);
+  void AddDelivery(ReadDelivery delivery);
+
+ private:
+  struct Recipient {
+    PendingReads* owner = nullptr;
+    std::vector<ReadDelivery> deliveries = {};
+    size_t previous_count = 0;
+  };
+
+  void ScheduleFlush();
+  void Flush();
+
+  std::vector<Recipient> recipients_;
+  // Null unless Flush is scheduled.
+  std::shared_ptr<std::forward_list<std::string>> replies_;
+};
 
 // The reads that one loop has started. That loop builds their pages and runs their callbacks, so a page is written by
 // the core that is about to use it. Only a read's first delivery counts. Used on its loop only, and never destroyed.
@@ -71,7 +88,7 @@ class PendingReads {
   ReadTicket AddRead(const std::optional<CellQuery>& query, Page& page, Volume::ReadCallback callback);
 
  private:
-  friend void DeliverReads(std::span<ReadDelivery> deliveries);
+  friend class DeliveryQueue;
 
   struct Slot {
     uint32_t generation = 0;
@@ -80,16 +97,11 @@ class PendingReads {
     Volume::ReadCallback callback;
   };
 
-  void FinishReads();
+  void FinishReads(std::span<const ReadDelivery> deliveries);
 
   EventLoop& loop_;
-  // Any loop adds to these. The one that finds them empty has FinishReads called.
-  alignas(kCacheLineBytes) SpinLock lock_;
-  std::vector<ReadDelivery> queued_deliveries_;
   alignas(kCacheLineBytes) std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
-  // Empty outside FinishReads.
-  std::vector<ReadDelivery> deliveries_;
 };
 
 }  // namespace hexad::volume

@@ -5,7 +5,13 @@
 namespace hexad::volume {
 namespace {
 
-constexpr Duration kEntryLifetime = 500ms;
+// Lifetimes differ by segment, so that no batch renews all entries.
+constexpr Duration kMinEntryLifetime = 500ms;
+constexpr Duration kLifetimeStep = 4ms;
+constexpr SegmentId kLifetimeCount = 128;
+// A read keeps to the page's usual copy in a site unless its delay exceeds the other's by this share. A machine that is
+// paused a tenth of the time has about that much more, and would delay every transaction that reads from it then.
+constexpr int kAffinityMarginDivisor = 8;
 
 }  // namespace
 
@@ -16,7 +22,7 @@ ReadTarget GetReadTarget(const Route& route, size_t member) {
 }
 
 void SegmentTargets::AssignMembers(const Route& route, MemberSet members, SiteSelector& sites, TimePoint now) {
-  expiry_time = now + kEntryLifetime;
+  expiry_time = now + kMinEntryLifetime + route.segment % kLifetimeCount * kLifetimeStep;
   targets = {};
   for (; members != 0; members &= members - 1) {
     const auto member = static_cast<size_t>(std::countr_zero(members));
@@ -29,12 +35,22 @@ void SegmentTargets::AssignMembers(const Route& route, MemberSet members, SiteSe
 
 const ReadTarget* SegmentTargets::ChooseTarget(PageIndex page, MemberSet asked_members, const SiteOrder& site_order,
                                                std::span<const NodeState> states) const {
-  for (size_t rank = 0; rank < targets.size(); ++rank) {
-    const ReadTarget& target = targets[size_t{2} * site_order[rank / 2] + (rank ^ page) % 2];
-    if (target.node != nullptr && (asked_members & GetMemberBit(target.member)) == 0 &&
-        (target.node_index >= states.size() || !states[target.node_index].is_avoided)) {
-      return &target;
+  // Nothing for a copy that cannot be asked.
+  const auto get_delay = [&](const ReadTarget& target) -> std::optional<Duration> {
+    if (target.node == nullptr || (asked_members & GetMemberBit(target.member)) != 0) return std::nullopt;
+    const NodeState state = target.node_index < states.size() ? states[target.node_index] : NodeState();
+    return state.is_avoided ? std::nullopt : std::optional(state.expected_delay);
+  };
+  for (const size_t site_index : site_order) {
+    const ReadTarget& usual_target = targets[2 * site_index + page % 2];
+    const ReadTarget& other_target = targets[2 * site_index + 1 - page % 2];
+    const std::optional<Duration> usual_delay = get_delay(usual_target);
+    const std::optional<Duration> other_delay = get_delay(other_target);
+    if (usual_delay && other_delay && *other_delay > Duration::zero() &&
+        *usual_delay > *other_delay + *other_delay / kAffinityMarginDivisor) {
+      return &other_target;
     }
+    if (usual_delay || other_delay) return usual_delay ? &usual_target : &other_target;
   }
   return nullptr;
 }

@@ -25,8 +25,8 @@ ReadTarget GetReadTarget(const Route& route, size_t member);
 struct alignas(64) SegmentTargets {
   // Takes two of `members` in each site.
   void AssignMembers(const Route& route, MemberSet members, SiteSelector& sites, TimePoint now);
-  // The first copy that is not in `asked_members` and whose node is not avoided, or null. Within a site, the order
-  // depends on the page.
+  // A copy that is not in `asked_members` and whose node is not avoided, in the first site that has one, or null. Of
+  // two, it takes the clearly quicker one, and otherwise chooses by the page.
   [[nodiscard]] const ReadTarget* ChooseTarget(PageIndex page, MemberSet asked_members, const SiteOrder& site_order,
                                                std::span<const NodeState> states) const;
   // A copy that is not in `asked_members` and whose node needs a probe, or null. Clears NodeState::needs_probe.

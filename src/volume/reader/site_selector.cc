@@ -61,9 +61,9 @@ SiteOrder SiteSelector::OrderSites(std::span<const NodeState> states, TimePoint 
   std::ranges::sort(order, {}, get_cost);
   if (const TimePoint end_time = std::get<TimePoint>(get_cost(order.front())); end_time != kNoDeadline) {
     Site& site = sites_[order.front()];
-    site.idle_time = end_time;
+    site.idle_time = end_time + *site.delay;
     // Shifting all sites alike keeps their turns.
-    const Duration excess = std::max(end_time - now - kMaxQueuedBatchCount * *site.delay, Duration::zero());
+    const Duration excess = std::max(site.idle_time - now - kMaxQueuedBatchCount * *site.delay, Duration::zero());
     for (Site& other_site : sites_) other_site.idle_time = std::max(other_site.idle_time, now) - excess;
   }
   return order;

@@ -17,8 +17,8 @@ inline constexpr size_t kReadSiteCount = 3;
 using SiteOrder = std::array<uint8_t, kReadSiteCount>;
 
 // Chooses the site for each relayed batch. A batch keeps to one site, so that it takes few messages. That is the own
-// site while it answers each batch before the next, and otherwise the sites take turns, which divides the load of their
-// machines by three. For one fiber. See journal/decisions/read_relays.md.
+// site while it answers each batch long before the next, and otherwise the sites take turns, which divides the load of
+// their machines by three. For one fiber. See journal/decisions/read_relays.md.
 class SiteSelector {
  public:
   explicit SiteSelector(std::string own_site) : own_site_(std::move(own_site)) {}
@@ -34,7 +34,8 @@ class SiteSelector {
     std::vector<size_t> node_indexes = {};
     // Of its median node. Nothing if most nodes are avoided, or none has been measured.
     std::optional<Duration> delay = std::nullopt;
-    // When it is expected to have answered its batches, if it serves one at a time.
+    // From when it should get another batch. Each takes twice its delay, since machines that are busy over half of the
+    // time have long queues.
     TimePoint idle_time = TimePoint::min();
   };
 

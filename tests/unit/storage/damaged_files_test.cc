@@ -167,11 +167,10 @@ TEST_F(UnscrubbedFilesTest, StaleImageIsNotServed) {
 TEST_F(UnscrubbedFilesTest, StaleImageIsNotServedInABatch) {
   RunTest([&] {
     StoreStaleImage();
-    pb::ReadBatchRequest request;
-    *request.add_versions() = GetVersion(0, GetModel().GetTail());
+    pb::ReadBatchRequest request = CreateBatchRequest(0, GetModel().GetTail());
     AppendRead({.page_index = kPage}, *request.mutable_reads());
     EXPECT_TRUE(Call<pb::ReadBatchReply>(0, request).value().results().empty());
-    *request.mutable_versions(0) = GetVersion(1, GetModel().GetTail());
+    request.set_versions(CreateBatchRequest(1, GetModel().GetTail()).versions());
     EXPECT_FALSE(Call<pb::ReadBatchReply>(1, request).value().results().empty());
   });
 }

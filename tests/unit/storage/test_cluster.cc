@@ -6,6 +6,7 @@
 #include "protocol/cuts.h"
 #include "protocol/log_only_base.h"
 #include "protocol/log_segment.h"
+#include "protocol/read_versions.h"
 
 namespace hexad::storage {
 namespace {
@@ -276,6 +277,13 @@ pb::SegmentVersion TestCluster::GetVersion(size_t node, Lsn lsn) {
   version.set_snapshot_lsn(lsn.GetValue());
   version.set_required_scl(lsn.GetValue());
   return version;
+}
+
+pb::ReadBatchRequest TestCluster::CreateBatchRequest(size_t node, Lsn lsn) {
+  pb::ReadBatchRequest request;
+  request.set_snapshot_lsn(lsn.GetValue());
+  AppendVersion({0, GetCopyId(node), lsn}, lsn, *request.mutable_versions());
+  return request;
 }
 
 testing::AssertionResult TestCluster::HasPages(size_t node, const LogModel& model) {

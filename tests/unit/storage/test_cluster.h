@@ -89,6 +89,8 @@ class TestCluster {
   bool WaitUntilLevel(size_t node, Duration timeout = 10s);
   void WaitUntilMaterialized(size_t node);
   pb::SegmentVersion GetVersion(size_t node, Lsn lsn);
+  // Has that version, and no reads.
+  pb::ReadBatchRequest CreateBatchRequest(size_t node, Lsn lsn);
   // Reads every page of `model` at its tail.
   testing::AssertionResult HasPages(size_t node, const LogModel& model);
   testing::AssertionResult HasPages(size_t node) { return HasPages(node, model_); }

@@ -3,7 +3,10 @@ hexad_add_test(volume_test
     deferred_chunks_test.cc
     failover/tail_analysis_test.cc
     reader/batch_reader_test.cc
+    reader/read_relays_test.cc
+    reader/site_selector_test.cc
     reader/slow_nodes_test.cc
+    record_table_test.cc
     relay_assignment_test.cc
     replica/forwarding_tree_test.cc
     replica/prefetch_tracker_test.cc

@@ -20,8 +20,7 @@ class PageCacheTest : public testing::Test, protected TestCluster {
 
   // Reads all pages of `model` from node 0 in one batch, and returns the number of results, each of which it checks.
   size_t ReadBatch(const LogModel& model) {
-    pb::ReadBatchRequest request;
-    *request.add_versions() = GetVersion(0, model.GetTail());
+    pb::ReadBatchRequest request = CreateBatchRequest(0, model.GetTail());
     std::vector<const Page*> expected_pages;
     for (const auto& [index, page] : model.GetPages()) {
       AppendRead({0, index}, *request.mutable_reads());

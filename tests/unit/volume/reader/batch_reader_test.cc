@@ -138,7 +138,7 @@ class BatchReaderTest : public testing::Test {
  private:
   absl::Status HandleRequest(const std::string& node, const pb::ReadBatchRequest& request, pb::ReadBatchReply& reply) {
     const size_t request_index = requests.size();
-    ReceivedRequest& received = requests.emplace_back(node, Lsn::FromValue(request.versions(0).snapshot_lsn()));
+    ReceivedRequest& received = requests.emplace_back(node, Lsn::FromValue(request.snapshot_lsn()));
     std::string operations;
     AppendInsertCells(operations, 0, std::vector<std::string_view>{"\2g hidden", "\6key value"});
     for (std::string_view input = request.reads(); !input.empty();) {
