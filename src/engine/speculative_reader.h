@@ -67,6 +67,8 @@ class SpeculativeReader {
   // until ReleaseLookahead, which may be called at any time.
   virtual void StartLookahead(absl::FunctionRef<void()> make_requests) = 0;
   virtual void ReleaseLookahead(size_t load_count) = 0;
+  // Forgets the keys that Transaction::Prefetch has announced and no call has looked up. May be called at any time.
+  virtual void DiscardAnnouncedKeys() = 0;
 
   // The methods below are for `make_requests`.
 

@@ -69,6 +69,8 @@ PipelinePrefetcher::~PipelinePrefetcher() { session_.SetPipeline(nullptr); }
 void PipelinePrefetcher::Reset() {
   batch_size_ = bind_index_ = 0;
   RemoveLaterBinds(later_binds_.size());
+  // The keys of failed transactions would accumulate, and the next one that runs would read all of their pages.
+  reader_.DiscardAnnouncedKeys();
 }
 
 HEXAD_FLATTEN void PipelinePrefetcher::AnnounceBatch(const sql::PreparedStatement& statement,

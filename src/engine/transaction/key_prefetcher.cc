@@ -66,6 +66,12 @@ void KeyPrefetcher::EndTransaction(LoopIndex loop) {
   loan_.ReturnBuffers(loop, *this);
 }
 
+void KeyPrefetcher::DiscardUnresolvedKeys() {
+  if (std::exchange(is_resolved_, true)) return;
+  ForgetKeys();
+  has_lock_hashes_ = false;
+}
+
 void KeyPrefetcher::SwapBuffers(Buffers& buffers) {
   keys_.Swap(buffers.keys);
   descents_.swap(buffers.descents);

@@ -77,6 +77,8 @@ class KeyPrefetcher {
   void PrefetchLeaves();
   // Forgets the batch, unless the next transaction may use some of its keys.
   void EndTransaction(LoopIndex loop);
+  // Ends the batch without running its descents.
+  void DiscardUnresolvedKeys();
 
  private:
   friend class BufferLoan<Buffers>;

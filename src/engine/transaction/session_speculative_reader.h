@@ -36,6 +36,7 @@ class SessionSpeculativeReader final : public SpeculativeReader {
   void LoadPages(absl::FunctionRef<void()> make_requests, Wait wait, absl::FunctionRef<void()> before_wait) override;
   void StartLookahead(absl::FunctionRef<void()> make_requests) override;
   void ReleaseLookahead(size_t load_count) override;
+  void DiscardAnnouncedKeys() override { session_.prefetcher.DiscardUnresolvedKeys(); }
 
   [[nodiscard]] bool IsLookahead() const override { return is_lookahead_; }
   [[nodiscard]] bool HasCapacity() const override { return !is_lookahead_ || misses_.size() < lookahead_capacity_; }
