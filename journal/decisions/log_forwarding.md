@@ -17,7 +17,7 @@ These threads waited for a core twice as long as they ran.
 | A chain across sites | 2; 2 | Not built: two more hops between sites in each commit, and one stall stops all |
 | The first replica also subscribes to a log node | 3; 2 | [Built later](replica_prefetch.md). It would hold uncommitted batches, and need the commit LSN and the seal times from a second stream. About 0.4 µs for each row change (calculated) |
 
-[The manual](../../docs/log_segment.md#forwarding) has the rules. Their reasons:
+[The manual](../../docs/log_segment.md#forwarding) has the rules, of which those for a takeover [changed later](log_hedging.md). The reasons for the first ones:
 
 - The lag is that of the subscription, not of the node's SCL. The SCL also counts what the writer sends, so it would end each takeover while the source is still stalled.
 - A stop of 20 ms counts only while commits pause. Most short ones are the subscriber's own disk.

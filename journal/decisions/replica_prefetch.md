@@ -27,7 +27,8 @@ Two guesses came first. Both were toggled on the running writer, in one closed l
 - The source of a site already sends two copies, so the replica subscribes to one of the other two nodes. These pass forwarded batches on only to replicas, so no cycle can form.
 - A subscription that is late doubles what the replica receives. So it is dropped after a second in which three quarters of the bytes were sent whole, and the pause before the next doubles up to 16 s.
 - After a missed report the writer does not wait again until the reports have caught up, so a stalled node delays one frame.
-- It starts at 32 MiB/s, about 500,000 row changes/s. Below that the link has room, and the replicas' lag has a target.
+- It starts at 32 MiB/s, about 500,000 row changes/s. Below that the link has room, and the replicas' lag has a target. That was later lowered to 12 MiB/s:
+  at 202,000 row changes/s the large ledger stayed below it, and its replica took 88 of the 450 bytes that the writer sent for each, on a machine whose cores limit the rate and pay for each byte.
 
 ## Results
 

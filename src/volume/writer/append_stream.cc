@@ -22,11 +22,11 @@ constexpr size_t kTargetFrameBytes = size_t{1} << 20;
 // A direct connection tries to return to the relay after this many silence timeouts.
 constexpr int kRelayRetryTimeoutCount = 2;
 
-// The longest prefix of whole chunks that ends at or just after kTargetFrameBytes.
-std::string_view GetFramePrefix(std::string_view chunks) {
-  if (chunks.size() <= kTargetFrameBytes) return chunks;
+// The longest prefix of whole chunks that ends at or just after `target_bytes`.
+std::string_view GetFramePrefix(std::string_view chunks, size_t target_bytes) {
+  if (chunks.size() <= target_bytes) return chunks;
   std::string_view rest = chunks;
-  while (chunks.size() - rest.size() < kTargetFrameBytes) HEXAD_CHECK(ConsumeChunk(rest).ok());
+  while (chunks.size() - rest.size() < target_bytes) HEXAD_CHECK(ConsumeChunk(rest).ok());
   return chunks.substr(0, chunks.size() - rest.size());
 }
 
@@ -49,6 +49,8 @@ AppendStream::AppendStream(Network& network, EventLoop& loop, const Node& node, 
       relay_group_(relay_group),
       owner_(owner),
       max_unanswered_frame_count_(node.IsLogNode() ? kMaxUnansweredLogFrameCount : kMaxUnansweredFrameCount),
+      // A log node forwards only whole frames.
+      target_frame_bytes_(node.IsLogNode() ? options.max_batch_bytes / 4 : kTargetFrameBytes),
       silent_since_(silent_since) {
   *request_.mutable_volume_epoch() = volume_epoch;
   request_.set_engine_name(options.engine_name);
@@ -101,6 +103,11 @@ void AppendStream::SendControl(const pb::DistributionControl& control) {
   unsent_control_->set_released_lsn(released_lsn);
   const std::scoped_lock lock(report_mutex_);
   report_ = {.id = control.subscription_id()};
+}
+
+void AppendStream::SendHeartbeat() {
+  heartbeat_time_ = TimePoint::min();
+  sender_wakeup_.NotifyOne();
 }
 
 SubscriptionReport AppendStream::GetSubscriptionReport() const {
@@ -302,7 +309,7 @@ absl::Status AppendStream::ReceiveReply(Channel& channel, TimePoint deadline) {
 }
 
 void AppendStream::SendFrames(Channel& channel) {
-  TimePoint heartbeat_time = GetTime();
+  heartbeat_time_ = GetTime();
   QueueTargetsFrame(channel);
   while (is_connected_) {
     if (is_stopped_) return channel.Close();
@@ -313,14 +320,14 @@ void AppendStream::SendFrames(Channel& channel) {
     if (reply_.needs_targets() && GetTime() - targets_time_ >= options_.heartbeat_period) {
       QueueTargetsFrame(channel);
       // The next frame flushes it.
-      heartbeat_time = targets_time_;
+      heartbeat_time_ = targets_time_;
     }
     if (unsent_control_) {
       QueueControlFrame(channel);
-      heartbeat_time = send_times_.back();
+      heartbeat_time_ = send_times_.back();
     }
     if (resend_lsn_ && queue_.empty()) resend_lsn_ = owner_.CollectMissingChunks(node_, *resend_lsn_, queue_);
-    const TimePoint send_time = queue_.empty() ? heartbeat_time : std::min(heartbeat_time, queue_send_time_);
+    const TimePoint send_time = queue_.empty() ? heartbeat_time_ : std::min(heartbeat_time_, queue_send_time_);
     if (GetTime() < send_time) {
       is_sender_idle_ = true;
       sender_wakeup_.Wait(send_time);
@@ -329,8 +336,8 @@ void AppendStream::SendFrames(Channel& channel) {
     }
     const bool is_aligned = queue_.empty() && heartbeat_schedule_ && IsRelayed();
     QueueFrame(channel);
-    heartbeat_time = is_aligned ? heartbeat_schedule_->GetNextTime(send_times_.back() + 1ns)
-                                : send_times_.back() + options_.heartbeat_period;
+    heartbeat_time_ = is_aligned ? heartbeat_schedule_->GetNextTime(send_times_.back() + 1ns)
+                                 : send_times_.back() + options_.heartbeat_period;
     if (!channel.Flush(kNoDeadline).ok()) {
       channel.Close();
       return;
@@ -355,7 +362,7 @@ void AppendStream::QueueControlFrame(Channel& channel) {
 }
 
 void AppendStream::QueueFrame(Channel& channel) {
-  const std::string_view chunks = GetFramePrefix(std::string_view(queue_).substr(queue_offset_));
+  const std::string_view chunks = GetFramePrefix(std::string_view(queue_).substr(queue_offset_), target_frame_bytes_);
   const AppendFrame header = owner_.GetFrameHeader(restart_time_);
   std::string& output = channel.BeginFrame();
   AppendFrameHeader(header.durable_lsn, header.min_read_point, output, header.pinned_snapshots);

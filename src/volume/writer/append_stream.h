@@ -83,7 +83,7 @@ class AppendStream {
                const VolumeOptions& options, TimePoint silent_since, Semaphore& connection_attempts,
                RelayGroup& relay_group, Owner& owner);
 
-  // These seven only on the stream's loop.
+  // These eight only on the stream's loop.
   void SetSchedule(Duration frame_interval);
   void QueueChunk(std::string_view chunk);
   // Lets the queue hold `byte_count` more, until it is next empty.
@@ -94,6 +94,8 @@ class AppendStream {
   void Resend();
   // Replaces the release, or the subscription, of any that has not been sent yet.
   void SendControl(const pb::DistributionControl& control);
+  // Sends a frame now, even without a chunk, so that the node answers.
+  void SendHeartbeat();
   void Stop();
 
   // These are thread-safe.
@@ -143,6 +145,7 @@ class AppendStream {
   RelayGroup& relay_group_;
   Owner& owner_;
   const size_t max_unanswered_frame_count_;
+  const size_t target_frame_bytes_;
 
   Channel* direct_channel_ = nullptr;
   // Open, and about to replace `direct_channel_`.
@@ -166,6 +169,8 @@ class AppendStream {
   size_t extra_queue_bytes_ = 0;
   FrameSchedule schedule_;
   std::optional<FrameSchedule> heartbeat_schedule_;
+  // When the next frame is due, even if the queue is empty.
+  TimePoint heartbeat_time_;
   // When the queue is due, unless it is empty.
   TimePoint queue_send_time_ = TimePoint::min();
   ConditionVariable sender_wakeup_;

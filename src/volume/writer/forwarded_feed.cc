@@ -12,44 +12,92 @@ namespace {
 // While commits continue, the node may lag by this many `spare_delay`. Its own disk causes most short lags, and more
 // bytes from the writer would not end those.
 constexpr int kMaxLagDelayCount = 5;
+// The writer sends for this many `spare_delay` after a lag, which is long enough for one that persists to show again.
+// A hedge lasts at most as long.
+constexpr int kDirectDelayCount = 2 * kMaxLagDelayCount;
 
 }  // namespace
 
-bool ForwardedFeed::Update(const Observation& observation, const VolumeOptions& options, AppendStream& stream) {
+std::optional<Duration> ForwardedFeed::ResponseTimer::Update(bool is_condition_met, TimePoint now,
+                                                             TimePoint answered_frame_time) {
+  if (!is_condition_met) {
+    *this = {};
+    return std::nullopt;
+  }
+  start_time_ = std::min(start_time_, now);
+  if (answered_frame_time >= start_time_) first_answer_time_ = std::min(first_answer_time_, now);
+  if (answered_frame_time < first_answer_time_) return std::nullopt;
+  return answered_frame_time - first_answer_time_;
+}
+
+Duration ForwardedFeed::LagTimer::Update(TimePoint now, Lsn lsn, Lsn leading_lsn) {
+  if (lsn < awaited_lsn_) return now - awaited_time_;
+  awaited_lsn_ = leading_lsn;
+  awaited_time_ = now;
+  return 0ns;
+}
+
+void ForwardedFeed::Update(const Observation& observation, const VolumeOptions& options, AppendStream& stream) {
   const TimePoint now = observation.now;
-  // Long enough for a lag that persists to show again.
-  const Duration direct_duration = 2 * kMaxLagDelayCount * options.spare_delay;
+  // In this order, so that the report is at least as recent.
+  const TimePoint answered_frame_time = stream.GetAnsweredFrameTime();
   const SubscriptionReport report = source_ == nullptr ? SubscriptionReport() : stream.GetSubscriptionReport();
   const bool is_current = report.id == subscription_id_;
-  if (is_current && report.has_ended) retry_time_ = now + options.silence_timeout;
-  const Node* source = now < retry_time_ ? nullptr : observation.source;
+  if (is_current && report.has_ended) {
+    failed_source_ = source_;
+    retry_time_ = now + options.silence_timeout;
+  }
+  const Node* source = now < retry_time_ && observation.source == failed_source_ ? nullptr : observation.source;
+  is_forwarded_ = is_starved_ = false;
+  if (hedge_start_time_ && now - *hedge_start_time_ >= kDirectDelayCount * options.spare_delay) {
+    hedge_start_time_.reset();
+  }
   if (source != source_) {
     SetSource(source, stream);
-    awaited_lsn_ = reached_lsn_ = Lsn();
-    direct_end_time_ = now + direct_duration;
-    return false;
+    progress_ = {.start_lsn = observation.last_lsn, .progress_time = now};
+  } else if (source != nullptr) {
+    UpdateProgress(observation, options, stream, answered_frame_time, is_current ? report.delivered_lsn : Lsn());
   }
-  if (source == nullptr) return false;
+}
 
+void ForwardedFeed::UpdateProgress(const Observation& observation, const VolumeOptions& options, AppendStream& stream,
+                                   TimePoint answered_frame_time, Lsn delivered_lsn) {
+  const TimePoint now = observation.now;
+  Progress& progress = progress_;
+  progress.is_confirmed |= delivered_lsn != Lsn() && observation.scl >= std::max(delivered_lsn, progress.start_lsn);
   // The SCL alone would also count what the writer sends.
-  const Lsn reached_lsn = is_current ? std::min(report.delivered_lsn, observation.scl) : Lsn();
-  if (std::exchange(reached_lsn_, reached_lsn) < reached_lsn || reached_lsn >= observation.highest_scl) {
-    progress_time_ = now;
+  const Lsn reached_lsn = std::min(delivered_lsn, observation.scl);
+  const bool has_advanced = std::exchange(progress.reached_lsn, reached_lsn) < reached_lsn;
+  if (has_advanced || reached_lsn >= observation.highest_scl) progress.progress_time = now;
+
+  // A source that has resumed first forwards its backlog. On a full link it would never catch up with the hedge.
+  const Duration direct_lag = progress.direct_lag.Update(now, reached_lsn, observation.scl);
+  if (has_advanced && progress.is_confirmed && (direct_lag <= options.spare_delay || observation.is_congested)) {
+    hedge_start_time_.reset();
   }
-  if (reached_lsn >= awaited_lsn_) {
-    awaited_lsn_ = observation.source_scl;
-    awaited_time_ = now;
-  }
-  // A source that lags but advances may be waiting for the writer's link, which sending directly would keep full. For
-  // the same reason a pause only begins the direct sending, and does not prolong it.
+
+  // A source that lags but advances may be waiting for the writer's link, which sending directly would keep full.
   const Duration max_lag = kMaxLagDelayCount * options.spare_delay;
-  const Duration max_stall = observation.is_paused && now >= direct_end_time_ ? options.spare_delay : max_lag;
-  const bool is_lagging = now - progress_time_ >= max_stall || now - awaited_time_ >= max_lag;
-  if (reached_lsn == Lsn() || observation.is_suspect || (is_lagging && !IsBugInjected("ignore_forwarding_lag"))) {
-    if (now >= direct_end_time_) RecordProbe("volume.forwarding_lagged");
-    direct_end_time_ = now + direct_duration;
+  const bool is_stalled = observation.is_fed && now - progress.progress_time >= max_lag;
+  const bool is_lagging =
+      progress.source_lag.Update(now, reached_lsn, observation.source_scl) >= max_lag && observation.is_fed;
+  const bool is_waiting = observation.delays_commits && !has_advanced;
+  const bool is_stall_shown = progress.stall.Update(is_stalled, now, answered_frame_time).has_value();
+  const bool is_lag_shown = progress.lag.Update(is_lagging, now, answered_frame_time) >= max_lag;
+  const bool is_starvation_shown = progress.starvation.Update(is_waiting, now, answered_frame_time).has_value();
+  if (!IsBugInjected("ignore_forwarding_lag")) {
+    is_starved_ = is_starvation_shown;
+    if (is_stall_shown || is_lag_shown) {
+      if (now >= progress.direct_end_time) RecordProbe("volume.forwarding_lagged");
+      progress.direct_end_time = now + kDirectDelayCount * options.spare_delay;
+    }
   }
-  return now >= direct_end_time_;
+  is_forwarded_ = progress.is_confirmed && now >= progress.direct_end_time;
+
+  const bool needs_answer = is_waiting || (is_forwarded_ && (is_stalled || is_lagging));
+  if (!needs_answer || answered_frame_time < probe_time_) return;
+  probe_time_ = now;
+  stream.GetLoop().Post([&stream] { stream.SendHeartbeat(); });
 }
 
 void ForwardedFeed::SetSource(const Node* source, AppendStream& stream) {

@@ -9,14 +9,15 @@
 namespace hexad::volume {
 namespace {
 
-// How often within `spare_delay` the progress of pending batches is checked.
+// How often within `spare_delay` the progress of pending batches is checked. Twice as often as a pause begins.
 constexpr int kProgressCheckCount = 4;
+constexpr int kPauseSampleCount = 32;
 // After a pause of this many `spare_delay`, every spare is fed: both primaries of two sites may have stalled.
 constexpr int kLongPauseDelayCount = 5;
 // Forwarding ends this many `spare_duration` after the rate has fallen.
 constexpr int kForwardingDurationCount = 3;
 // Replicas prefetch from this multiple of `min_forwarded_log_rate` on. Below it, their lag matters more than the bytes.
-constexpr double kPrefetchRateFactor = 4;
+constexpr double kPrefetchRateFactor = 1.5;
 
 Lsn GetEnd(const BatchPointer& batch) { return batch->end; }
 
@@ -149,13 +150,19 @@ void LogReplicator::RunSelection() {
     const Batch* oldest = tracker_.GetOldestBatch();
     const bool is_idle = oldest == nullptr;
     const Lsn oldest_lsn = is_idle ? Lsn() : oldest->end;
-    if (std::exchange(oldest_pending_lsn_, oldest_lsn) != oldest_lsn) oldest_pending_time_ = now;
+    if (const Lsn previous_lsn = std::exchange(oldest_pending_lsn_, oldest_lsn); previous_lsn != oldest_lsn) {
+      const Duration sample = std::min(now - std::exchange(oldest_pending_time_, now), 2 * options.spare_delay);
+      if (previous_lsn != Lsn()) typical_pause_ += (sample - typical_pause_) / kPauseSampleCount;
+    }
     const Duration pause = is_idle ? 0ns : now - oldest_pending_time_;
     SelectFedMembers(now, pause);
     SelectSources(now);
-    SelectDirectMembers(now, pause);
+    UpdateSubscriptions(now, pause);
+    if (pause > 2 * typical_pause_) StartHedges(now);
+    SelectDirectMembers();
     lock.unlock();
-    selection_due_.Wait(now + (is_idle ? options.heartbeat_period : options.spare_delay / kProgressCheckCount));
+    const int check_count = pause == 0ns || pause > options.spare_delay ? kProgressCheckCount : 2 * kProgressCheckCount;
+    selection_due_.Wait(now + (is_idle ? options.heartbeat_period : options.spare_delay / check_count));
   }
 }
 
@@ -247,23 +254,57 @@ void LogReplicator::SelectSources(TimePoint now) {
 }
 
 // A spare subscribes too, which costs the writer nothing. The quorum then needs only a site's two fastest nodes.
-void LogReplicator::SelectDirectMembers(TimePoint now, Duration pause) {
+void LogReplicator::UpdateSubscriptions(TimePoint now, Duration pause) {
   const VolumeOptions& options = context_.state.options;
+  const Batch* oldest = tracker_.GetOldestBatch();
   for (Member& member : members_) {
     const bool can_subscribe = (member.is_fed || member.is_eligible) && member.stream->IsConnected();
     const Node* source = can_subscribe ? sources_.GetSource(member.node->site) : nullptr;
-    const bool is_forwarded = member.forwarded_feed.Update(
+    const Lsn scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node);
+    member.forwarded_feed.Update(
         {.now = now,
          .source = source == member.node ? nullptr : source,
-         .scl = tracker_.GetAcknowledgedLsn(kLogSegment, *member.node),
+         .scl = scl,
          .source_scl = source == nullptr ? Lsn() : tracker_.GetAcknowledgedLsn(kLogSegment, *source),
          .highest_scl = first_acknowledged_lsn_,
-         .is_paused = pause >= options.spare_delay,
-         .is_suspect = pause >= kLongPauseDelayCount * options.spare_delay},
+         .last_lsn = retained_batches_.empty() ? Lsn() : retained_batches_.back()->end,
+         .is_fed = member.is_fed,
+         .delays_commits = pause > typical_pause_ / 2 && scl < oldest_pending_lsn_,
+         .is_congested = oldest != nullptr && now - oldest->seal_time > options.spare_delay},
         options, *member.stream);
-    const bool is_direct = source == member.node || (member.is_fed && !is_forwarded);
+  }
+}
+
+// Only as many as the oldest batch needs for its quorum, and first those that lack the least.
+void LogReplicator::StartHedges(TimePoint now) {
+  const auto get_scl = [this](size_t index) { return tracker_.GetAcknowledgedLsn(kLogSegment, *members_[index].node); };
+  MemberSet expected_members = 0;
+  absl::InlinedVector<size_t, 9> starved_indexes;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const Member& member = members_[index];
+    const std::optional<TimePoint> start_time = member.forwarded_feed.GetHedgeStartTime();
+    if (get_scl(index) >= oldest_pending_lsn_ || start_time > now - context_.state.options.spare_delay) {
+      expected_members |= GetMemberBit(index);
+    } else if (!member.is_direct && member.forwarded_feed.IsStarved()) {
+      starved_indexes.push_back(index);
+    }
+  }
+  std::ranges::stable_sort(starved_indexes, std::greater(), get_scl);
+  for (const size_t index : starved_indexes) {
+    if (route_->rule.IsWriteQuorum(expected_members)) return;
+    RecordProbe("volume.log_hedge_started");
+    members_[index].forwarded_feed.StartHedge(now);
+    expected_members |= GetMemberBit(index);
+  }
+}
+
+void LogReplicator::SelectDirectMembers() {
+  for (Member& member : members_) {
+    const bool is_forwarded = member.forwarded_feed.IsForwarded();
+    const bool is_direct = sources_.GetSource(member.node->site) == member.node ||
+                           member.forwarded_feed.GetHedgeStartTime() || (member.is_fed && !is_forwarded);
     if (std::exchange(member.is_direct, is_direct) == is_direct) continue;
-    if (is_forwarded) RecordProbe("volume.log_forwarding_started");
+    if (is_forwarded && !is_direct) RecordProbe("volume.log_forwarding_started");
     member.stream->GetLoop().Post([stream = member.stream] { stream->Resend(); });
   }
 }
@@ -285,7 +326,7 @@ std::optional<Lsn> LogReplicator::CollectMissingChunks(const Node& node, Lsn /*a
   const auto first_pending = std::ranges::lower_bound(
       first, retained_batches_.end(), oldest_pending == nullptr ? Lsn::GetMax() : oldest_pending->end, {}, GetEnd);
   // A spare that only forwards would make its subscribers wait for batches that they have.
-  if (!member->is_fed) first = first_pending;
+  if (!member->is_fed && !member->forwarded_feed.GetHedgeStartTime()) first = first_pending;
   size_t complete_bytes = 0;
   for (auto batch = first; batch != first_pending; ++batch) {
     complete_bytes += (*batch)->chunks.front().size;

@@ -61,7 +61,9 @@ class LogReplicator final : public ChunkReplicator {
   // Returns true if the log's rate calls for forwarding.
   bool MeasureRate(TimePoint now);
   void SelectSources(TimePoint now);
-  void SelectDirectMembers(TimePoint now, Duration pause);
+  void UpdateSubscriptions(TimePoint now, Duration pause);
+  void StartHedges(TimePoint now);
+  void SelectDirectMembers();
   void DropDistributedBatches();
   EventLoop& SelectLoop(const Node& node);
   void HandleAcknowledgement() override;
@@ -86,6 +88,8 @@ class LogReplicator final : public ChunkReplicator {
   // The oldest pending batch, and since when it has been that. Lsn() while none is pending.
   Lsn oldest_pending_lsn_;
   TimePoint oldest_pending_time_;
+  // The moving average of how long a batch is the oldest. It rises with the time that a batch takes on the link.
+  Duration typical_pause_{};
   // The bytes of the batches since `rate_start_time_`.
   size_t rate_bytes_ = 0;
   TimePoint rate_start_time_;

@@ -14,6 +14,8 @@ constexpr int kLagSampleCount = 64;
 constexpr Duration kMaxLagSample = 100ms;
 // A source is slow if its lag exceeds the fastest source's by half, and by this.
 constexpr Duration kLagTolerance = 2ms;
+// A source that is this far behind a subscriber, which the writer must be feeding, is replaced within its term.
+constexpr Duration kMaxSourceStall = 150ms;
 // Every source of a distant site is slow, so each replacement doubles the term, this many times.
 constexpr int kMaxDoublingCount = 5;
 
@@ -35,7 +37,22 @@ void SourceSelector::Update(TimePoint now, std::span<const Candidate> candidates
         sites_.try_emplace(candidate.node->site, Site{candidate.node, now});
     }
   }
-  if (!IsBugInjected("slow_source_is_kept")) ReplaceSlowSources(now);
+  if (IsBugInjected("slow_source_is_kept")) return;
+  ReplaceStalledSources(now, candidates);
+  ReplaceSlowSources(now);
+}
+
+void SourceSelector::ReplaceStalledSources(TimePoint now, std::span<const Candidate> candidates) {
+  for (auto& [name, site] : sites_) {
+    const Candidate& source = *std::ranges::find(candidates, site.source, &Candidate::node);
+    const Candidate* best = &source;
+    for (const Candidate& other : candidates) {
+      if (other.node->site == name && other.lag < best->lag) best = &other;
+    }
+    if (source.lag - best->lag < kMaxSourceStall) continue;
+    RecordProbe("volume.stalled_source_replaced");
+    site = {best->node, now, site.replacement_count};
+  }
 }
 
 void SourceSelector::ReplaceSlowSources(TimePoint now) {

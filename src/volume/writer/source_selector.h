@@ -20,7 +20,7 @@ class SourceSelector {
     Duration lag;
   };
 
-  // A source keeps its role for at least `min_term`.
+  // A source keeps its role for at least `min_term`, unless it stalls.
   explicit SourceSelector(Duration min_term) : min_term_(min_term) {}
 
   // Call every few milliseconds while batches are pending, and without candidates while the log is not forwarded.
@@ -40,6 +40,7 @@ class SourceSelector {
     int replacement_count = 0;
   };
 
+  void ReplaceStalledSources(TimePoint now, std::span<const Candidate> candidates);
   void ReplaceSlowSources(TimePoint now);
 
   const Duration min_term_;

@@ -43,6 +43,7 @@ hexad_add_test(simulated_cluster_test
           failover_progress_test.cc
           repair_progress_test.cc
           repeated_restore_test.cc
+          log_contention_test.cc
           log_distribution_test.cc
           log_only_base_test.cc
           frame_schedule_test.cc

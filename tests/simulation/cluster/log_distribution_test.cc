@@ -376,7 +376,7 @@ class ReplicaPrefetchTest : public LogDistributionTest {
   // The references, seal times and frame headers.
   static constexpr double kMaxCopyCountToReplica = 0.05;
 
-  ReplicaPrefetchTest() { configuration_.volume.min_forwarded_log_rate = 6 * kCommitBytes; }
+  ReplicaPrefetchTest() { configuration_.volume.min_forwarded_log_rate = 16 * kCommitBytes; }
 
   // The replica is in site b, so it first prefetches from that site's first voter.
   void RunPrefetchTest(const std::function<void()>& script) {
