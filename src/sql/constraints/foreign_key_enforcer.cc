@@ -37,11 +37,12 @@ void VisitReferencedIndexes(const Table& table, const auto& visit_index) {
   }
 }
 
-void EncodeKey(const Relationship& relationship, const Row& values, std::string& key) {
+// `values` are in the order of the referenced index, or else in that of the foreign key's columns.
+void EncodeKey(const Relationship& relationship, const Row& values, std::string& key, bool is_in_index_order = true) {
   key.clear();
   for (size_t position = 0; position < values.size(); ++position) {
     AppendKeyColumn(relationship.referenced_table.GetKeyType(relationship.referenced_index, position).id,
-                    values[position], key);
+                    values[is_in_index_order ? position : relationship.key_positions[position]], key);
   }
 }
 
@@ -262,7 +263,7 @@ bool ForeignKeyEnforcer::HasReferencedRow(const Relationship& relationship, cons
 }
 
 bool ForeignKeyEnforcer::HasWrittenReferencedRow(const Relationship& relationship, const Row& values) {
-  EncodeKey(relationship, values, key_);
+  EncodeKey(relationship, values, key_, /*is_in_index_order=*/false);
   const engine::TreeId tree = relationship.referenced_index.tree;
   if (std::ranges::any_of(values, IsNull) || !context_.transaction.HasWritten(tree, key_)) return false;
   BeginStatement();
@@ -309,11 +310,19 @@ void ForeignKeyEnforcer::CheckReferencedRow(const Relationship& relationship, co
 
 void ForeignKeyEnforcer::CheckChange(const KeyChange& change) {
   const bool is_removal = change.kind == KeyChange::Kind::kKeyRemoved;
-  if (const std::shared_ptr<Relationship> known = is_removal ? nullptr : FindRelationship(change.oid);
-      known != nullptr && HasWrittenReferencedRow(*known, known->ReorderForIndex(change.values))) {
-    RecordProbe("sql.reference_to_written_row");
-    return;
+  const std::shared_ptr<Relationship> known_relationship = is_removal ? nullptr : FindRelationship(change.oid);
+  known_relationship != nullptr ? CheckChange(change, *known_relationship) : CheckChangeWithLocks(change);
+}
+
+void ForeignKeyEnforcer::CheckChange(const KeyChange& change, const Relationship& known_relationship) {
+  if (change.kind == KeyChange::Kind::kKeyRemoved || !HasWrittenReferencedRow(known_relationship, change.values)) {
+    return CheckChangeWithLocks(change);
   }
+  RecordProbe("sql.reference_to_written_row");
+}
+
+void ForeignKeyEnforcer::CheckChangeWithLocks(const KeyChange& change) {
+  const bool is_removal = change.kind == KeyChange::Kind::kKeyRemoved;
   const std::shared_ptr<Relationship> relationship = LockRelationship(change.oid, is_removal, TreeLockMode::kRead);
   if (relationship == nullptr) return;
   const Row values = is_removal ? change.values : relationship->ReorderForIndex(change.values);

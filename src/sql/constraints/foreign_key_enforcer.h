@@ -49,6 +49,9 @@ class ForeignKeyEnforcer {
 
   // For kReferenceWritten and kKeyRemoved. Throws 23503.
   void CheckChange(const KeyChange& change);
+  // The same, given the result of FindRelationship for `change`. Unless that is a removal, there has been no
+  // suspension since.
+  void CheckChange(const KeyChange& change, const Relationship& known_relationship);
   // For a kKeyRemoved whose check is deferred. As in PostgreSQL, new references wait from the removal on.
   void LockRemovedKey(const Relationship& relationship, const Row& values);
   // For kKeyDeleted and kKeyUpdated, and any action but kNoAction.
@@ -82,12 +85,13 @@ class ForeignKeyEnforcer {
   // Locks `key_`. Returns false if it would have to wait but may not.
   bool LockEncodedKey(const Index& index, bool is_removal, bool may_wait);
   void LockSide(const Index& index, bool is_removal);
+  // The transaction has written the row that `values`, of the foreign key's columns, refer to, and not erased it. The
+  // row's lock then excludes its removers, who also see this transaction's commit.
+  bool HasWrittenReferencedRow(const Relationship& relationship, const Row& values);
+  void CheckChangeWithLocks(const KeyChange& change);
   // The methods below take values in the order of the referenced index. This one also starts a new snapshot.
   void LockKey(const Relationship& relationship, const Row& values, bool is_removal);
   bool HasReferencedRow(const Relationship& relationship, const Row& values);
-  // The transaction has written the referenced row, and not erased it. The row's lock then excludes its removers, who
-  // also see this transaction's commit.
-  bool HasWrittenReferencedRow(const Relationship& relationship, const Row& values);
   // Returns the row's primary key.
   std::optional<std::string> FindReferencingRow(Relationship& relationship, const Row& values);
   // Waits for a transaction that is changing such a row, and looks again.

@@ -59,7 +59,7 @@ ForeignKeyQueue::ForeignKeyQueue(ExecutionContext& context)
 
 ForeignKeyQueue::~ForeignKeyQueue() = default;
 
-void ForeignKeyQueue::AddChange(KeyChange change) {
+void ForeignKeyQueue::AddChange(KeyChange&& change) {
   is_in_use_ = true;
   change_bytes_ += GetChangeBytes(changes_.emplace_back(std::move(change)));
   UpdateCharge();
@@ -83,18 +83,23 @@ void ForeignKeyQueue::ProcessChanges() {
       index = ProcessRemovals(index);
       continue;
     }
-    const auto replacement = replacement_indexes_.find({changes_[index].oid, changes_[index].row});
-    const bool is_replaced = replacement != replacement_indexes_.end() && replacement->second > index;
-    KeyChange change = std::move(changes_[index++]);
-    if (change.kind != kReferenceWritten || !is_replaced) ProcessReference(std::move(change));
+    if (!IsReplacedReference(index)) ProcessReference(changes_[index]);
+    changes_[index++].values = Row();
   }
   RestoreState(GetState());
 }
 
-void ForeignKeyQueue::ProcessReference(KeyChange change) {
+bool ForeignKeyQueue::IsReplacedReference(size_t index) const {
+  const KeyChange& change = changes_[index];
+  if (change.kind != kReferenceWritten || replacement_indexes_.empty()) return false;
+  const auto replacement = replacement_indexes_.find({change.oid, change.row});
+  return replacement != replacement_indexes_.end() && replacement->second > index;
+}
+
+void ForeignKeyQueue::ProcessReference(KeyChange& change) {
   const std::shared_ptr<Relationship> relationship = enforcer_->FindRelationship(change.oid);
   if (relationship == nullptr) return;
-  if (change.kind == kReferenceWritten) return CheckOrDefer(std::move(change), *relationship);
+  if (change.kind == kReferenceWritten) return CheckOrDefer(change, *relationship);
   if (change.kind == kRowMoved) return enforcer_->ExcludeValidationIfOrphan(change);
   if (IsDeferred(relationship->key)) Defer(change);
 }
@@ -120,20 +125,21 @@ size_t ForeignKeyQueue::ProcessRemovals(size_t index) {
     const ReferentialAction action =
         change.kind == kKeyDeleted ? relationship->key.on_delete : relationship->key.on_update;
     if (action == ReferentialAction::kNoAction) {
-      CheckOrDefer({kKeyRemoved, oid, change.values}, *relationship);
+      KeyChange removal{kKeyRemoved, oid, change.values};
+      CheckOrDefer(removal, *relationship);
       continue;
     }
     enforcer_->RunAction(oid, action, change);
     if (!MayKeepReferences(*relationship, action, change)) continue;
-    const KeyChange removal{kKeyRemoved, oid, change.values};
+    KeyChange removal{kKeyRemoved, oid, change.values};
     // As in PostgreSQL, the check after SET DEFAULT is never deferred.
     action == ReferentialAction::kSetDefault ? enforcer_->CheckChange(removal) : CheckOrDefer(removal, *relationship);
   }
   return index;
 }
 
-void ForeignKeyQueue::CheckOrDefer(KeyChange change, const Relationship& relationship) {
-  if (!IsDeferred(relationship.key)) return enforcer_->CheckChange(change);
+void ForeignKeyQueue::CheckOrDefer(KeyChange& change, const Relationship& relationship) {
+  if (!IsDeferred(relationship.key)) return enforcer_->CheckChange(change, relationship);
   if (change.kind == kKeyRemoved) {
     enforcer_->LockRemovedKey(relationship, change.values);
     change.is_key_locked = true;
@@ -204,7 +210,7 @@ void ForeignKeyQueue::RestoreState(const State& state) {
   // A large statement's memory is returned.
   constexpr size_t kMaxRetainedCount = 64;
   is_processing_ = false;
-  replacement_indexes_.clear();
+  if (!replacement_indexes_.empty()) replacement_indexes_.clear();
   changes_.clear();
   if (changes_.capacity() > kMaxRetainedCount) changes_.shrink_to_fit();
   change_bytes_ = 0;
@@ -217,7 +223,7 @@ void ForeignKeyQueue::RestoreState(const State& state) {
 
 void ForeignKeyQueue::Reset() {
   RestoreState({});
-  deferred_changes_.shrink_to_fit();
+  if (deferred_changes_.capacity() > 0) deferred_changes_.shrink_to_fit();
   enforcer_->EndTransaction();
   is_in_use_ = false;
 }

@@ -106,16 +106,19 @@ class ForeignKeyQueue {
  private:
   // Whether a check of `key` can be pending when a row is changed again.
   [[nodiscard]] bool CanBePending(const ForeignKey& key) const { return is_processing_ || IsDeferred(key); }
-  void AddChange(KeyChange change);
+  void AddChange(KeyChange&& change);
   void ProcessChanges();
-  void ProcessReference(KeyChange change);
+  // Whether the change at `index` of `changes_` is a reference whose row a later change replaces.
+  [[nodiscard]] bool IsReplacedReference(size_t index) const;
+  // Adds nothing to `changes_`.
+  void ProcessReference(KeyChange& change);
   // Processes the keys that one row has lost, from `index` of `changes_` on. Returns the index after them.
   size_t ProcessRemovals(size_t index);
   // Runs the deferred checks of `oids`, or all if it is empty.
   void RunChecks(std::span<const Oid> oids);
   void Defer(const KeyChange& change);
   // Checks `change` now, or defers it.
-  void CheckOrDefer(KeyChange change, const Relationship& relationship);
+  void CheckOrDefer(KeyChange& change, const Relationship& relationship);
   [[nodiscard]] bool IsDeferred(const ForeignKey& key) const;
   void UpdateCharge();
   void Reset();
