@@ -6,10 +6,11 @@
 
 **Cause.** The reader skipped a byte order mark in every format.
 
-**Fix.** The bytes are ambiguous only before a string column and without a header. There the text format, which dumps use, keeps them and
-warns; CSV, which spreadsheets write, skips them and sends a notice. Everywhere else they are skipped as before.
+**Fix.** In part. pg_restore and dump scripts [keep the character](copy_stores_byte_order_mark.md). A bare `COPY TO` of PostgreSQL that is
+piped into `COPY FROM` still loses it, with a notice: its bytes are those of an editor's file with a byte order mark. Keeping the character
+for all such input was tried, and stored the mark of ordinary files, which are far more common. Refusing the input would break the loads
+that 0.3.0 accepted.
 
-**Test.** `reports/copy_drops_leading_u_feff`.
+**Test.** `reports/copy_drops_leading_u_feff`, which is expected to fail.
 
-**Cost.** A tab-separated file with a byte order mark, no header, [LF line endings](copy_stores_byte_order_mark.md) and a leading string column now stores the mark, as in PostgreSQL, with a
-warning.
+**Cost.** None.

@@ -123,8 +123,11 @@ class CopyFromPlan final : public WritePlan {
   }
 
   // U+FEFF at the start of the first row is an editor's byte order mark, or part of a string. A dump has the text
-  // format.
-  [[nodiscard]] bool MayBeDump() const { return !options_.format.is_csv && HasLeadingStringColumn(); }
+  // format, and its script and pg_restore both turn off row_security, which has no other effect here.
+  [[nodiscard]] bool MayBeDump() const {
+    return !options_.format.is_csv && HasLeadingStringColumn() &&
+           GetContext().settings.GetText(FindSetting("row_security")) == "off";
+  }
 
   void ReportByteOrderMark(bool is_kept) const {
     if (!HasLeadingStringColumn()) return;

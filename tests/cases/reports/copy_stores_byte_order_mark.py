@@ -1,10 +1,8 @@
 #!/usr/bin/python3
 """COPY stores the byte order mark of a tab-separated file in the key of the first row.
 
-Usage: copy_stores_byte_order_mark.py BINARY [control]. The control's file has no mark. A refusal also passes.
+Usage: copy_stores_byte_order_mark.py BINARY [control]. The control's file has no mark.
 """
-import psycopg
-
 from cases.support.sql_sessions import run_case, run_statement, start_cluster
 
 
@@ -12,14 +10,13 @@ def find_fault(binary, is_control):
     with start_cluster(binary) as cluster:
         connection = cluster.open_connection()
         connection.execute("CREATE TABLE payments (reference text PRIMARY KEY, amount int)")
-        try:
+        for line_ending in ("\r\n", "\n", "\r"):
+            connection.execute("TRUNCATE payments")
             with connection.cursor().copy("COPY payments FROM STDIN") as copy:
-                copy.write("A1\t10\r\nA2\t20\r\n".encode("utf-8" if is_control else "utf-8-sig"))
-        except psycopg.DataError:
-            return None
-        connection.execute("INSERT INTO payments VALUES ('A1', 10) ON CONFLICT DO NOTHING")
-        rows = run_statement(connection, "SELECT reference FROM payments ORDER BY 1")
-        return rows != [("A1",), ("A2",)] and f"expected the references A1 and A2, got {ascii(rows)}"
+                copy.write(f"A1\t10{line_ending}A2\t20{line_ending}".encode("utf-8" if is_control else "utf-8-sig"))
+            if (rows := run_statement(connection, "SELECT reference FROM payments ORDER BY 1")) != [("A1",), ("A2",)]:
+                return f"expected the references A1 and A2 with {line_ending=}, got {ascii(rows)}"
+    return None
 
 
 run_case(find_fault)
