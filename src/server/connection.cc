@@ -173,7 +173,12 @@ void Connection::OpenSession() {
   }
   // As in PostgreSQL, a setting's own parameter overrides "options", whatever their order.
   std::ranges::stable_partition(login.parameters, [](const auto& parameter) { return parameter.first == "options"; });
-  for (const auto& [name, value] : login.parameters) session_->SetStartupParameter(name, value);
+  for (const auto& [name, value] : login.parameters) {
+    session_->SetStartupParameter(name, value);
+    // Go's lib/pq always sends this pair, in this spelling. After a FATAL error it tells database/sql that the
+    // statement was never sent, which then sends it again.
+    if (name == "datestyle" && value == "ISO, MDY") output_.ReportUnknownOutcomeAsError();
+  }
   MessageWriter(BackendMessage::kBackendKeyData, channel_.GetHeldOutput())
       .AddInteger(key.session_id)
       .AddInteger(key.secret);

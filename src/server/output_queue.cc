@@ -132,7 +132,9 @@ SenderResult OutputQueue::RunSender() {
   }
   if (fatal_error_) {
     std::string message;
-    AppendDiagnostic(BackendMessage::kErrorResponse, "FATAL", *fatal_error_, message);
+    const bool is_fatal = result != SenderResult::kOutcomeUnknown || is_unknown_outcome_fatal_;
+    AppendDiagnostic(BackendMessage::kErrorResponse, is_fatal ? "FATAL" : "ERROR", *fatal_error_, message);
+    if (!is_fatal) MessageWriter(BackendMessage::kReadyForQuery, message).AddInteger('I');
     stream_.Write(message, kNoDeadline).IgnoreError();
   }
   return result;

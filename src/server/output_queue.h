@@ -26,7 +26,7 @@ class CommitReleaser;
 enum class SenderResult {
   kPaused,
   kClosed,
-  // A barrier failed. The held bytes were discarded, and the client was sent FATAL 08007.
+  // A barrier failed. The held bytes were discarded, and the client was sent 08007.
   kOutcomeUnknown,
 };
 
@@ -84,6 +84,8 @@ class OutputQueue
   // Seals nothing more. The sender finishes the sealed bytes, then sends `error`, if any, as FATAL. Only the first
   // call has an effect.
   void Close(std::optional<engine::Error> error);
+  // For a client that repeats its statement after a FATAL error. It gets 08007 as ERROR, followed by ReadyForQuery.
+  void ReportUnknownOutcomeAsError() { is_unknown_outcome_fatal_ = false; }
   // Also true once a write or a barrier has failed.
   [[nodiscard]] bool IsClosed() const { return is_closed_; }
 
@@ -131,6 +133,7 @@ class OutputQueue
   bool is_probe_requested_ = false;
   bool is_probe_notice_ = false;
   bool is_closed_ = false;
+  bool is_unknown_outcome_fatal_ = true;
   std::optional<engine::Error> fatal_error_;
 
   Event sender_event_;

@@ -75,13 +75,14 @@ def decode_row(payload):
 
 class ProtocolClient:
     def __init__(self, options):
-        """`options` are libpq's, as a dictionary with a single host."""
+        """`options` are libpq's, as a dictionary with a single host, and further `startup_parameters`."""
         self.address = (options["host"], int(options["port"]))
         self.socket = (open_socket if options.get("sslmode") == "disable" else open_tls_session)(self.address)
         self.socket.settimeout(options.get("socket_timeout_s", 60))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
-        startup = f"user\0{options['user']}\0database\0{options['dbname']}\0\0".encode()
+        parameters = {"user": options["user"], "database": options["dbname"], **options.get("startup_parameters", {})}
+        startup = "".join(f"{name}\0{value}\0" for name, value in parameters.items()).encode() + b"\0"
         self.send_messages(encode_message(b"", struct.pack("!i", 3 << 16) + startup))
         while True:
             kind, payload = self.read_message()
