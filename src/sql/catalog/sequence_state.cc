@@ -1,6 +1,6 @@
 #include "sql/catalog/sequence_state.h"
 
-#include <algorithm>
+#include <ranges>
 
 #include "sql/catalog/catalog.h"
 #include "sql/privileges/authorizer.h"
@@ -19,15 +19,28 @@ void CheckSequencePrivilege(ExecutionContext& context, Oid oid, Privileges privi
   if (context.authorizer.IsRestricted()) context.authorizer.CheckPrivilege(GetSequence(context, oid), privileges);
 }
 
-engine::CounterState ClampToBounds(const Sequence& sequence, engine::CounterState state) {
-  state.value = std::clamp(state.value, sequence.min_value, sequence.max_value);
-  return state;
-}
-
 engine::CounterState ReadSequenceState(ExecutionContext& context, Oid oid) {
   context.catalog.LockObject(oid, engine::TreeLockMode::kShared);
-  const engine::CounterState state = context.transaction.ReadCounter(GetSequence(context, oid).tree);
-  return ClampToBounds(GetSequence(context, oid), state);
+  return context.transaction.ReadCounter(GetSequence(context, oid).tree);
+}
+
+engine::CounterRules GetCounterRules(const Sequence& sequence) {
+  return {sequence.increment, sequence.min_value, sequence.max_value, sequence.cycles};
+}
+
+void SkipValueInReplacedCounters(ExecutionContext& context, engine::TreeId tree, int64_t value) {
+  for (const ReplacedCounter& counter : context.replaced_counters | std::views::reverse) {
+    if (counter.replacement_tree != tree) continue;
+    tree = counter.tree;
+    const engine::CounterRules& rules = counter.rules;
+    const engine::CounterState state = context.transaction.ReadCounter(tree);
+    const __int128 distance = __int128{value} - state.value - (state.is_used ? rules.increment : 0);
+    const bool can_return_value = value >= rules.min_value && value <= rules.max_value &&
+                                  distance % rules.increment == 0 && distance / rules.increment >= 0;
+    if (!can_return_value) continue;
+    if (distance != 0) context.transaction.SetCounter(tree, {.value = value});
+    context.transaction.AdvanceCounter(tree, rules);
+  }
 }
 
 Table MakeSequenceView(std::string_view key, Oid oid) {

@@ -110,14 +110,8 @@ void DefineSequence(Binder& binder, const SequenceOptions& options, std::optiona
   ApplyOptions(options, type, sequence);
   if (sequence.tree == 0 || options.HasOption("restart"))
     return ReplaceCounter(context, sequence, {options.FindNumber("restart").value_or(sequence.start)});
-  const engine::CounterState state = context.transaction.ReadCounter(sequence.tree);
-  const engine::CounterState shown_state = ClampToBounds(old_sequence, state);
-  // Both changes can return the counter to committed values, which a rollback must undo.
-  if ((old_sequence.increment > 0) != (sequence.increment > 0) || (sequence.cycles && !old_sequence.cycles))
-    return ReplaceCounter(context, sequence, shown_state);
-  // The counter stays, so that a rollback repeats no value. This releases its block, which may exceed the new bounds.
-  CheckBounds(sequence, shown_state);
-  context.transaction.SetCounter(sequence.tree, state);
+  ReplaceCounter(context, sequence, context.transaction.ReadCounter(sequence.tree));
+  context.replaced_counters.push_back({old_sequence.tree, GetCounterRules(old_sequence), sequence.tree});
 }
 
 // Removes the sequence from the column that owns it, if any. For an identity column's, throws `sql_state`.

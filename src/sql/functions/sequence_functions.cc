@@ -25,16 +25,15 @@ Value DrawNextValue(const Arguments& arguments) {
   const Oid oid = GetOid(arguments);
   if (!arguments.call.is_identity_default) CheckSequencePrivilege(context, oid, privilege::kUsage | privilege::kUpdate);
   const Sequence& sequence = LockForChange(context, oid, "nextval");
-  const std::optional<int64_t> value = context.sequence_draws.DrawValue(sequence.tree, [&] {
-    return context.transaction.AdvanceCounter(
-        sequence.tree, {sequence.increment, sequence.min_value, sequence.max_value, sequence.cycles});
-  });
+  const std::optional<int64_t> value = context.sequence_draws.DrawValue(
+      sequence.tree, [&] { return context.transaction.AdvanceCounter(sequence.tree, GetCounterRules(sequence)); });
   if (!value) {
     const bool is_ascending = sequence.increment > 0;
     throw Error(sql_state::kSequenceGeneratorLimitExceeded, R"(nextval: reached {} value of sequence "{}" ({}))",
                 is_ascending ? "maximum" : "minimum", sequence.name,
                 is_ascending ? sequence.max_value : sequence.min_value);
   }
+  if (!context.replaced_counters.empty()) SkipValueInReplacedCounters(context, sequence.tree, *value);
   context.last_sequence = oid;
   return context.sequence_values[oid] = *value;
 }

@@ -22,6 +22,13 @@ class SessionCatalog;
 class SessionRegistry;
 class WorkerPool;
 
+// The counter of a sequence before the current transaction altered it. A rollback restores it.
+struct ReplacedCounter {
+  engine::TreeId tree = 0;
+  engine::CounterRules rules;
+  engine::TreeId replacement_tree = 0;
+};
+
 // What a statement uses of its session. Lives as long as the session.
 struct ExecutionContext {
   Environment& environment;
@@ -53,6 +60,8 @@ struct ExecutionContext {
   // Of the current transaction.
   engine::Isolation isolation = engine::Isolation::kReadCommitted;
   WallTime transaction_start_time;
+  // Oldest first.
+  std::vector<ReplacedCounter> replaced_counters;
 
   // Of the current statement.
   std::span<const Value> parameters;

@@ -36,6 +36,7 @@ void TransactionBlock::StartTransaction() {
   Settings& settings = context_.settings;
   state_ = State::kImplicit;
   has_executed_statement_ = false;
+  context_.replaced_counters.clear();
   settings.GetTransactionModes() = {
       .isolation = settings.GetValues().default_isolation,
       .is_read_only = settings.GetValues().is_default_read_only || settings.IsWritingForbidden(),
