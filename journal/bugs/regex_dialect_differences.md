@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/queries/regex_dialect_differences.py`, and `test_sql_regex.py`, which compares random patterns with PostgreSQL.
 
-**Cost.** A pattern that RE2 accepted and PostgreSQL does not, such as `a{256}`, now gives 2201B, except in [a stored expression](upgrade_changes_stored_regex.md). Not timed.
+**Cost.** A pattern that RE2 accepted and PostgreSQL does not, such as `a{256}`, now gives 2201B, except in [a stored expression](upgrade_rejects_stored_regex.md). Not timed.

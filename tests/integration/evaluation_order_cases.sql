@@ -110,3 +110,9 @@ SELECT id FROM ledger WHERE false AND code ~ '('
 SELECT length((regexp_match(repeat('ab ', 100000), '^(\w+) (.*) (\w+) $'))[2]), regexp_match(repeat('ab', 100000), '(a|b)*')
 DROP TABLE ledger
 DROP SEQUENCE numbers
+SELECT a, b, ((SELECT a FROM ledger WHERE id = 1 AND b IS NOT DISTINCT FROM b FOR UPDATE), b) < (2, 2.0), ((SELECT a FROM ledger WHERE id = 1 AND b IS NOT DISTINCT FROM b FOR UPDATE), b) <= (2, 2.0), ((SELECT a FROM ledger WHERE id = 1 AND b IS NOT DISTINCT FROM b FOR UPDATE), b) > (2, 2.0), ((SELECT a FROM ledger WHERE id = 1 AND b IS NOT DISTINCT FROM b FOR UPDATE), b) >= (2, 2.0) FROM unnest(ARRAY[1, 2, 3, NULL]) a, unnest(ARRAY[1, 2, 3, NULL]) b
+SELECT n, sum(n * n) OVER w, count(nullif(n % 5, 0)) OVER w, max(n * 37 % 1001) OVER w FROM generate_series(1, 2500) n WINDOW w AS (PARTITION BY n > 1800 ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)
+SELECT n, sum(n * n) OVER w, count(nullif(n % 5, 0)) OVER w, max(n * 37 % 1001) OVER w FROM generate_series(1, 2500) n WINDOW w AS (PARTITION BY n > 1800 ORDER BY n ROWS BETWEEN 256 PRECEDING AND 256 FOLLOWING)
+SELECT n, sum(n * n) OVER w, count(nullif(n % 5, 0)) OVER w, max(n * 37 % 1001) OVER w FROM generate_series(1, 2500) n WINDOW w AS (PARTITION BY n > 1800 ORDER BY n ROWS 255 PRECEDING)
+SELECT n, sum(n * n) OVER w, count(nullif(n % 5, 0)) OVER w, max(n * 37 % 1001) OVER w FROM generate_series(1, 2500) n WINDOW w AS (PARTITION BY n > 1800 ORDER BY n ROWS BETWEEN 700 PRECEDING AND 1 PRECEDING)
+SELECT n, sum(n) OVER w, avg(n) OVER w FROM generate_series(1, 2500) n WINDOW w AS (ORDER BY n * n / 400000 RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)

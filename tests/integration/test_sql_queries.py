@@ -1,6 +1,7 @@
 """Compares joins, subqueries, grouping, CTEs, windows and functions with PostgreSQL's.
 
-HEXAD_QUERY_SEEDS=FIRST:COUNT chooses the seeds.
+HEXAD_QUERY_SEEDS=FIRST:COUNT chooses the seeds. With some, PostgreSQL itself fails: see
+journal/bugs/postgres_fails_min_with_ties.md.
 """
 
 import os

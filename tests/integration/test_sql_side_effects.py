@@ -54,6 +54,7 @@ QUERIES = [
     "SELECT rank % 7 FROM calls GROUP BY 1 HAVING count(*) > 14 AND call(rank % 7)",
     "SELECT * FROM (SELECT count(*) FROM calls GROUP BY rank % 7 HAVING call(rank % 7)) x WHERE count > 14",
     "SELECT count(call(id)) OVER (ORDER BY id ROWS 3 PRECEDING) FROM calls WHERE id < 9",
+    "SELECT ((SELECT call(id)), id) < (false, 3), (id, (SELECT call(id + 1000))) >= (2, true) FROM calls ORDER BY id",
     "SELECT id FROM calls WHERE call(id) AND rank < 3",
     "SELECT id FROM calls WHERE rank < 3 AND call(id)",
     "SELECT CASE call(id) WHEN true THEN 1 WHEN NULL THEN 2 WHEN false THEN 3 END FROM calls WHERE id < 3 ORDER BY id",

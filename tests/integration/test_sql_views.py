@@ -123,6 +123,23 @@ def test_literal_with_several_types_keeps_its_values_in_other_time_zones(clients
             assert pair.compare_responses(Statement(query)).rows == [("t", "t", "t")]
 
 
+@pytest.mark.parametrize("condition", ["'open' IN (state, note)", "'open' BETWEEN note AND state",
+                                       "'open' IN (state, phase)", "'{open}' IN (ARRAY[state], ARRAY[note])"])
+def test_literal_that_is_a_label_and_another_type_keeps_its_values(clients, condition):
+    pair = ClientPair(*clients)
+    for text in ("CREATE TYPE state AS ENUM ('new', 'open', 'paid'); CREATE TYPE phase AS ENUM ('open', 'closed')",
+                 "CREATE TABLE bills (id int, state state, phase phase, note text)",
+                 "INSERT INTO bills VALUES (1, 'open', 'closed', 'a'), (2, 'paid', 'open', 'open'), "
+                 "(3, 'new', 'closed', 'z')",
+                 f"CREATE VIEW open_bills AS SELECT id FROM bills WHERE {condition}",
+                 "ALTER TYPE state RENAME VALUE 'paid' TO 'settled'"):
+        assert pair.compare_responses(Statement(text)).sql_state is None
+    assert clients[0].execute_query("ALTER TYPE state RENAME VALUE 'open' TO 'due'").sql_state == "0A000"
+    assert pair.compare_responses(Statement("SELECT * FROM open_bills")).rows == [("1",), ("2",)]
+    for text in ("DROP VIEW open_bills", "ALTER TYPE state RENAME VALUE 'open' TO 'due'"):
+        assert pair.compare_responses(Statement(text)).sql_state is None
+
+
 def test_prepared_statement_follows_replacements(ledger):
     query = Statement("SELECT * FROM credits")
     for change in ("CREATE OR REPLACE VIEW credits AS SELECT * FROM entries WHERE amount < 0",

@@ -165,6 +165,8 @@ struct Query {
   bool has_side_effects = false;
   // Optimizer::HoistOutputs has run.
   bool has_hoisted_outputs = false;
+  // Set by it, if the query can run once for each row of another.
+  bool is_repeated = false;
 };
 
 // The kSubquery expression has one operand for each of `operand_slots`.

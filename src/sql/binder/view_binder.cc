@@ -56,11 +56,13 @@ std::unique_ptr<Query> QueryBinder::BindViewQuery(const Table& view) {
       [this, statement = std::exchange(binder_.statement_, statements.at(0).get()),
        scope = std::exchange(binder_.scope_, &empty_scope), analysis = std::exchange(binder_.view_analysis_, nullptr),
        owner = std::exchange(binder_.view_owner_, &view.owner), has_column_reference = binder_.has_column_reference_,
+       accepts_legacy_syntax = std::exchange(binder_.accepts_legacy_syntax_, !view.view->has_postgres_syntax),
        ctes = std::exchange(visible_ctes_, {})]() mutable {
         binder_.statement_ = statement;
         binder_.scope_ = scope;
         binder_.view_analysis_ = analysis;
         binder_.view_owner_ = owner;
+        binder_.accepts_legacy_syntax_ = accepts_legacy_syntax;
         binder_.has_column_reference_ = has_column_reference;
         visible_ctes_ = std::move(ctes);
         open_views_.pop_back();

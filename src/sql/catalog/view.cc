@@ -109,6 +109,7 @@ std::string FormatViewQuery(const View& view, RelationFinder find_relation, cons
   std::string text;
   UnusedColumnNamer namer(view);
   for (const ViewReference& reference : view.references) {
+    if (reference.kind == Kind::kSharedLiteral) continue;
     text += reference.preceding_text;
     // The original may have started with a quote, directly after a keyword.
     if (!text.ends_with(' ') && !text.ends_with('(') && !text.ends_with(':')) text += ' ';
@@ -136,8 +137,7 @@ void EncodeView(const View& view, stored::View& message) {
     item.set_preceding_text(reference.preceding_text);
     item.set_kind(static_cast<uint32_t>(reference.kind));
     item.set_oid(reference.oid);
-    if (reference.kind == Kind::kConstant)
-      AppendRowColumn(TypeId{reference.oid}, reference.value, *item.mutable_value());
+    if (reference.HasValue()) AppendRowColumn(TypeId{reference.oid}, reference.value, *item.mutable_value());
     item.set_schema_name(reference.schema);
     item.set_name(reference.name);
     item.set_alias(reference.alias);
@@ -152,12 +152,14 @@ void EncodeView(const View& view, stored::View& message) {
   message.set_final_text(view.final_text);
   message.mutable_output_names()->Assign(view.output_names.begin(), view.output_names.end());
   message.set_has_ctes(view.has_ctes);
+  message.set_has_postgres_syntax(view.has_postgres_syntax);
 }
 
 View DecodeView(const stored::View& message) {
   View view{.final_text = message.final_text(),
             .output_names = {message.output_names().begin(), message.output_names().end()},
-            .has_ctes = message.has_ctes()};
+            .has_ctes = message.has_ctes(),
+            .has_postgres_syntax = message.has_postgres_syntax()};
   for (const stored::ViewReference& item : message.references()) {
     ViewReference& reference = view.references.emplace_back(ViewReference{.preceding_text = item.preceding_text(),
                                                                           .kind = static_cast<Kind>(item.kind()),
@@ -166,7 +168,7 @@ View DecodeView(const stored::View& message) {
                                                                           .name = item.name(),
                                                                           .alias = item.alias(),
                                                                           .uses_primary_key = item.uses_primary_key()});
-    if (std::string_view bytes = item.value(); reference.kind == Kind::kConstant)
+    if (std::string_view bytes = item.value(); reference.HasValue())
       ReadRowColumn(TypeId{item.oid()}, bytes, reference.value);
     for (const stored::ViewColumn& column : item.columns())
       reference.columns.push_back({column.id(), column.name(), column.is_used()});

@@ -23,15 +23,16 @@ struct ViewColumn {
 
 // A piece of a view's query whose spelling depends on the catalog or on the session.
 struct ViewReference {
-  // The enumerators are stored.
-  enum class Kind : uint8_t { kRelation, kTypeName, kConstant };
+  // The enumerators are stored. A kSharedLiteral has no text. It is the enum value of a literal that the query also
+  // reads as another type, and whose text therefore cannot follow a renamed label.
+  enum class Kind : uint8_t { kRelation, kTypeName, kConstant, kSharedLiteral };
 
   // The query's text since the previous reference.
   std::string preceding_text;
   Kind kind = Kind::kRelation;
   // Of the relation, or else of the type.
   Oid oid = 0;
-  // For a constant.
+  // For a constant or a shared literal.
   Value value;
   // The other members are for a relation. It may have been renamed since.
   std::string schema;
@@ -41,6 +42,7 @@ struct ViewReference {
   // A GROUP BY relies on the primary key to determine other columns.
   bool uses_primary_key = false;
 
+  [[nodiscard]] bool HasValue() const { return kind == Kind::kConstant || kind == Kind::kSharedLiteral; }
   [[nodiscard]] bool UsesColumn(uint32_t id) const;
 };
 
@@ -52,6 +54,9 @@ struct View {
   std::vector<std::string> output_names;
   // One could hide a relation whose name is unqualified.
   bool has_ctes = false;
+  // False if it was stored before format version 4. It may then have a regular expression or a set-returning call that
+  // PostgreSQL rejects.
+  bool has_postgres_syntax = true;
 
   // Whether the query reads the relation `oid`, and `predicate` holds for that reference.
   [[nodiscard]] bool HasRelation(Oid oid, absl::FunctionRef<bool(const ViewReference&)> predicate) const;

@@ -16,7 +16,10 @@ void CollectObjects(TypeId type, std::set<Oid>& oids) {
 
 void CollectObjects(const Expression& expression, std::set<Oid>& oids) {
   CollectObjects(expression.type.id, oids);
-  const bool is_relation = expression.kind == ExpressionKind::kConstant && expression.type.id == TypeId::kRegclass;
+  // A comparison relabels the constant as an oid, and leaves its type in `detail`.
+  const bool is_relation =
+      expression.kind == ExpressionKind::kConstant &&
+      (expression.type.id == TypeId::kRegclass || expression.detail == static_cast<int32_t>(TypeId::kRegclass));
   if (const auto* oid = std::get_if<int64_t>(&expression.value);
       is_relation && oid != nullptr && *oid >= kFirstUserOid) {
     oids.insert(static_cast<Oid>(*oid));

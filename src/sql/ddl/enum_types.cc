@@ -1,10 +1,12 @@
 #include "sql/ddl/enum_types.h"
 
 #include "sql/catalog/type_names.h"
+#include "sql/catalog/view.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/statements.h"
 #include "sql/limits.h"
 #include "sql/privileges/authorizer.h"
+#include "sql/types/array.h"
 
 namespace hexad::sql {
 namespace {
@@ -30,6 +32,27 @@ size_t GetLabelIndex(const EnumType& type, std::string_view label) {
   if (const size_t index = type.FindLabel(label); index < type.labels.size()) return index;
   throw Error(sql_state::kInvalidParameterValue, R"("{}" is not an existing enum label)",
               TruncateText(label, kMaxNameBytes));
+}
+
+// Throws 0A000 if a view has `label` in a ViewReference::Kind::kSharedLiteral.
+void CheckLabelIsNotShared(ExecutionContext& context, const EnumType& type, std::string_view label) {
+  const TypeId type_id{type.oid};
+  const auto has_label = [&](const ViewReference& reference) {
+    const TypeId literal_type{reference.oid};
+    if (reference.kind != ViewReference::Kind::kSharedLiteral || GetScalarType(literal_type) != type_id) return false;
+    const std::vector<Value> values =
+        IsArray(literal_type) ? DecodeArray(literal_type, reference.value) : std::vector{reference.value};
+    return std::ranges::any_of(values, [&](const Value& value) {
+      std::string text;
+      if (!IsNull(value)) AppendEncodedValue(type_id, Format::kText, value, context.GetValueContext(), text);
+      return text == label;
+    });
+  };
+  const std::vector<Table> views = LockMatchingTables(context, type.oid, [&](const Table& table) {
+    return table.IsView() && std::ranges::any_of(table.view->references, has_label);
+  });
+  if (views.empty()) return;
+  RejectFeature(fmt::format(R"(renaming a label that view "{}" also compares as another type)", views.front().name));
 }
 
 }  // namespace
@@ -114,6 +137,7 @@ void ExecuteAlterEnum(Binder& binder, const PgQuery__AlterEnumStmt& statement) {
     return context.SendNotice(sql_state::kDuplicateObject, message + ", skipping");
   }
   if (is_rename) {
+    CheckLabelIsNotShared(context, type, statement.old_val);
     type.labels[old_index].name = label;
   } else {
     CheckLabelCount(type.labels.size() + 1);

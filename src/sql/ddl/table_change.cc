@@ -10,6 +10,7 @@
 #include "sql/ddl/views.h"
 #include "sql/expression/coercion.h"
 #include "sql/expression/deparse.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/types/array.h"
 #include "sql/types/numeric.h"
 
@@ -215,8 +216,10 @@ void TableChange::CheckColumnHasNoForeignKey(size_t position) const {
 void TableChange::RebindExpressions(const Table& previous_table, size_t position) {
   const auto rebind = [&](Expression& expression, const Table* scope,
                           absl::FunctionRef<Expression(Binder&, const ast::Node&)> bind) {
-    expression = BindExpressionText(
+    Expression rebound = BindExpressionText(
         context_, FormatExpression(expression, previous_table, {context_.GetValueContext()}), scope, bind);
+    KeepRegexRules(expression, rebound);
+    expression = std::move(rebound);
   };
   const auto bind_condition = [](Binder& binder, const ast::Node& node) {
     return *binder.BindCondition(&node, "CHECK");

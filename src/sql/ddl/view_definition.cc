@@ -130,6 +130,13 @@ View SplitQuery(std::string_view text, std::span<const Token> tokens, const View
   RejectFeatureIf(substitution_count != analysis.relations.size() + analysis.user_types.size() +
                                             analysis.constants.size() + analysis.replacements.size(),
                   "a RECURSIVE VIEW, or TABLE in a view,");
+  for (const auto& [location, values] : analysis.literal_values) {
+    for (const Expression& value : values) {
+      if (values.size() == 1 || !IsUserType(value.type.id)) continue;
+      view.references.push_back(
+          {.kind = ViewReference::Kind::kSharedLiteral, .oid = static_cast<Oid>(value.type.id), .value = value.value});
+    }
+  }
   return view;
 }
 

@@ -40,6 +40,9 @@ bool LooksBeyondPeers(const WindowCall& call) {
   return call.start.kind != FrameBound::Kind::kUnbounded || call.end.kind != FrameBound::Kind::kCurrentRow;
 }
 
+// A split frame keeps one aggregate state for each block of this many rows, and for each row of one block.
+constexpr int64_t kSuffixBlockRowCount = 256;
+
 // Whether the frame's start moves, and the results for two parts of a frame can be merged. The sum of floats depends on
 // their order, and an extreme of strings or arrays could be stored once for each row.
 bool CanSplitFrame(const WindowCall& call) {
@@ -91,6 +94,7 @@ class WindowOperator final : public UnaryOperator {
       if (state.function != kAggregate) continue;
       state.aggregator.emplace(call.function, execution.context, execution.memory);
       if (!CanSplitFrame(call)) continue;
+      state.block_suffixes.emplace(call.function, execution.context, execution.memory);
       state.suffixes.emplace(call.function, execution.context, execution.memory);
       state.merged_parts.emplace(call.function, execution.context, execution.memory);
     }
@@ -138,8 +142,11 @@ class WindowOperator final : public UnaryOperator {
     std::optional<Aggregator> aggregator;
     std::optional<int64_t> aggregated_start;
     int64_t aggregated_end = 0;
-    // Set if CanSplitFrame. Group n of `suffixes` has the n + 1 rows before `aggregated_start`.
+    // Set if CanSplitFrame. Group n of `block_suffixes` has the n + 1 blocks before `aggregated_start`. Group n of
+    // `suffixes` has `suffix_block_count` blocks, and the n + 1 rows before them.
+    std::optional<Aggregator> block_suffixes;
     std::optional<Aggregator> suffixes;
+    std::optional<int64_t> suffix_block_count;
     std::optional<Aggregator> merged_parts;
     // For ntile: the first argument of the partition that is not NULL, or else 0, and the row that had it.
     int64_t tile_count = 0;
@@ -221,30 +228,52 @@ class WindowOperator final : public UnaryOperator {
     aggregator.AddRow(GetExecution().slots, group);
   }
 
-  void ComputeSuffixes(Aggregator& suffixes, int64_t start, int64_t end) {
+  // For the whole blocks between `start` and `aggregated_start`.
+  void ComputeBlockSuffixes(CallState& state, int64_t start) {
+    Aggregator& suffixes = *state.block_suffixes;
     suffixes.Reset();
-    for (uint32_t group = 0; group < end - start; ++group) {
+    state.suffix_block_count.reset();
+    uint32_t group = 0;
+    for (int64_t end = *state.aggregated_start; end - kSuffixBlockRowCount > start; end -= kSuffixBlockRowCount) {
       suffixes.AddGroup();
-      AddRow(suffixes, end - 1 - group, group);
+      for (int64_t position = end - kSuffixBlockRowCount; position < end; ++position) AddRow(suffixes, position, group);
       if (group > 0) suffixes.MergeGroup(suffixes, group - 1, group);
+      ++group;
     }
   }
 
+  // Returns the group of `suffixes` that has the rows from `start` to `aggregated_start`. `start` never falls.
+  uint32_t ComputeSuffix(CallState& state, int64_t start) {
+    const int64_t block_count = (*state.aggregated_start - 1 - start) / kSuffixBlockRowCount;
+    const int64_t end = *state.aggregated_start - block_count * kSuffixBlockRowCount;
+    if (std::exchange(state.suffix_block_count, block_count) != block_count) {
+      Aggregator& suffixes = *state.suffixes;
+      suffixes.Reset();
+      for (uint32_t group = 0; group < end - start; ++group) {
+        suffixes.AddGroup();
+        AddRow(suffixes, end - 1 - group, group);
+        if (group > 0) suffixes.MergeGroup(suffixes, group - 1, group);
+        if (group == 0 && block_count > 0) suffixes.MergeGroup(*state.block_suffixes, block_count - 1, group);
+      }
+    }
+    return end - 1 - start;
+  }
+
   // Aggregates have no inverse. So once the frame's start passes `aggregated_start`, the frame is computed again, if
-  // possible with all its suffixes. Each row is then read at most twice.
+  // possible with its suffixes. Each row is then read at most three times.
   Value ComputeAggregate(CallState& state) {
     const auto [start, end] = FindFrame(state);
     if (!state.aggregated_start || start > *state.aggregated_start) {
-      if (state.suffixes) ComputeSuffixes(*state.suffixes, start, end);
       state.aggregator->Reset();
       state.aggregator->AddGroup();
       state.aggregated_start = state.aggregated_end = state.suffixes ? end : start;
+      if (state.suffixes) ComputeBlockSuffixes(state, start);
     }
     for (; state.aggregated_end < end; ++state.aggregated_end) AddRow(*state.aggregator, state.aggregated_end, 0);
     if (start == *state.aggregated_start) return state.aggregator->GetResult(0);
     state.merged_parts->Reset();
     state.merged_parts->AddGroup();
-    state.merged_parts->MergeGroup(*state.suffixes, *state.aggregated_start - 1 - start, 0);
+    state.merged_parts->MergeGroup(*state.suffixes, ComputeSuffix(state, start), 0);
     state.merged_parts->MergeGroup(*state.aggregator, 0, 0);
     return state.merged_parts->GetResult(0);
   }

@@ -202,7 +202,7 @@ SortKey Binder::MakeSortKey(Expression expression, const ast::SortBy& item) {
 std::optional<Expression> Binder::BindCondition(const ast::Node* node, std::string_view clause) {
   if (node == nullptr) return std::nullopt;
   Expression condition = CoerceArgument(BindExpression(*node), TypeId::kBoolean, clause);
-  RejectSetFunctions(condition, *scope_, sql_state::kDatatypeMismatch, clause);
+  if (!accepts_legacy_syntax_) RejectSetFunctions(condition, *scope_, sql_state::kDatatypeMismatch, clause);
   if (clause == "WHERE") PostponeVolatileConditions(condition);
   return condition;
 }
@@ -439,7 +439,7 @@ Expression Binder::BindCase(const ast::Case& expression) {
   std::vector<Expression*> results = {&operands.back()};
   for (size_t index = 1; index < operands.size(); index += 2) results.push_back(&operands[index]);
   result.type = UnifyTypes(results, "CASE");
-  RejectSetFunctions(result, *scope_, sql_state::kFeatureNotSupported, "CASE");
+  if (!accepts_legacy_syntax_) RejectSetFunctions(result, *scope_, sql_state::kFeatureNotSupported, "CASE");
   return result;
 }
 
@@ -447,7 +447,7 @@ Expression Binder::BindCoalesce(ast::List arguments) {
   Expression result = MakeExpression(kCoalesce, {});
   result.operands = BindList(arguments);
   result.type = UnifyTypes(result.operands, "COALESCE");
-  RejectSetFunctions(result, *scope_, sql_state::kFeatureNotSupported, "COALESCE");
+  if (!accepts_legacy_syntax_) RejectSetFunctions(result, *scope_, sql_state::kFeatureNotSupported, "COALESCE");
   return result;
 }
 

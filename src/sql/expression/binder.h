@@ -186,6 +186,8 @@ class Binder {
   std::vector<PrivilegeRequirement> requirements_;
   // Set while a view's query is being bound.
   const std::string* view_owner_ = nullptr;
+  // Set while that view lacks View::has_postgres_syntax.
+  bool accepts_legacy_syntax_ = false;
   ViewAnalysis* view_analysis_ = nullptr;
   bool has_column_reference_ = false;
   size_t expression_depth_ = 0;

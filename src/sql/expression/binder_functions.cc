@@ -5,6 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "sql/binder/query_binder.h"
 #include "sql/expression/coercion.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/functions/registry.h"
 #include "sql/limits.h"
 
@@ -132,6 +133,7 @@ Expression Binder::MakeCall(std::string_view name, std::vector<Expression> opera
   }
   if (function.volatility == Volatility::kVolatile && query_binder_ != nullptr) query_binder_->RecordSideEffect();
   if (function.check_constants != nullptr) function.check_constants(call);
+  if (accepts_legacy_syntax_) UseLegacyRulesForInvalidRegex(call);
   return call;
 }
 

@@ -98,10 +98,20 @@ Expression Binder::MakeRowComparison(std::string_view name, std::vector<Expressi
     return result;
   }
   if (!FindOperator<Comparison>(kComparisonNames, name)) RejectFeature(fmt::format("operator {} on rows", name));
-  RejectFeatureIf(
-      !std::ranges::all_of(left, CanEvaluateRepeatedly) || !std::ranges::all_of(right, CanEvaluateRepeatedly),
-      "a volatile function in an ordering comparison of rows");
+  RejectFeatureIf(std::ranges::any_of(left, CallsVolatileFunction) || std::ranges::any_of(right, CallsVolatileFunction),
+                  "a volatile function in an ordering comparison of rows");
   // The first pair that is not equal decides, and gives NULL if it has a NULL.
+  if (!std::ranges::all_of(left, CanEvaluateRepeatedly) || !std::ranges::all_of(right, CanEvaluateRepeatedly)) {
+    // This form evaluates no subquery twice. It is never stored.
+    const Expression zero = MakeConstant(TypeId::kInt4, int64_t{0});
+    Expression sign = MakeExpression(kCoalesce, {TypeId::kInt4});
+    for (size_t index = 0; index < left.size(); ++index) {
+      sign.operands.push_back(MakeCall(
+          "ROW COMPARISON", MakeBinaryOperation("=", std::move(left[index]), std::move(right[index])).operands));
+    }
+    sign.operands.push_back(MakeConstant(TypeId::kInt4, int64_t{name == "<=" || name == ">" ? -1 : 1}));
+    return MakeBinaryOperation(name, MakeCall("NULLIF", MakeList(std::move(sign), Expression(zero))), zero);
+  }
   const std::string_view strict_name = name.substr(0, 1);
   Expression decision = MakeExpression(kCase, {TypeId::kBoolean});
   for (size_t index = 0; index + 1 < left.size(); ++index) {

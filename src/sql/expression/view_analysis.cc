@@ -38,15 +38,18 @@ void ViewAnalysis::RecordLiteral(int location, const std::string& text, Expressi
     constants[location] = values[0];
     return;
   }
-  RejectFeatureIf(depends_on_catalog,
-                  "a literal in a view that is compared both as an enum label or object name and as another type");
+  const auto is_object_name = [](const Expression& value) {
+    return DependsOnCatalog(value) && !IsUserType(value.type.id);
+  };
+  RejectFeatureIf(std::ranges::any_of(values, is_object_name),
+                  "a literal in a view that is compared both as an object name and as another type");
   constants.erase(location);
   replacements.erase(location);
   if (KeepsValues(text, values, context)) return;
   std::string text_with_offset;
   AppendEncodedValue(instant->type.id, Format::kText, instant->value, context, text_with_offset);
   RejectFeatureIf(
-      !KeepsValues(text_with_offset, values, context),
+      depends_on_catalog || !KeepsValues(text_with_offset, values, context),
       "a literal without a time zone offset in a view that is compared both as timestamptz and as another type");
   replacements[location] = {1, QuoteLiteral(text_with_offset)};
 }

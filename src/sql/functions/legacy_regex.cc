@@ -34,6 +34,13 @@ bool IsPlainSequence(const RegexNode& node) {
   return std::ranges::all_of(node.children, IsPlainSequence);
 }
 
+void UseLegacyRules(Expression& expression) {
+  std::ranges::for_each(expression.operands, UseLegacyRules);
+  if (expression.kind != ExpressionKind::kFunction) return;
+  const std::optional<int32_t> legacy_function = FindLegacyRegexFunction(expression.detail);
+  if (legacy_function && MayDependOnRegexRules(expression)) expression.detail = *legacy_function;
+}
+
 }  // namespace
 
 bool MayDependOnRegexRules(const Expression& call) {
@@ -54,6 +61,25 @@ bool MayDependOnRegexRules(const Expression& call) {
     return !IsPlainSequence(ParseRegex(*pattern, {}).root);
   } catch (const Error&) {
     return true;
+  }
+}
+
+void KeepRegexRules(const Expression& stored_expression, Expression& expression) {
+  bool has_legacy_rules = false;
+  VisitNodes(stored_expression, [&has_legacy_rules](const Expression& node) {
+    has_legacy_rules |= node.kind == ExpressionKind::kFunction && IsLegacyRegexFunction(node.detail);
+  });
+  if (has_legacy_rules) UseLegacyRules(expression);
+}
+
+void UseLegacyRulesForInvalidRegex(Expression& call) {
+  const std::optional<int32_t> legacy_function = FindLegacyRegexFunction(call.detail);
+  const std::string* const pattern = legacy_function ? FindConstantText(call, 1) : nullptr;
+  if (pattern == nullptr) return;
+  try {
+    ParseRegex(*pattern, {});
+  } catch (const Error&) {
+    call.detail = *legacy_function;
   }
 }
 

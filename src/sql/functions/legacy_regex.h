@@ -17,6 +17,12 @@ bool IsLegacyRegexFunction(int32_t index);
 // False only if `call`, which is of such a function, has the same results under both rules.
 bool MayDependOnRegexRules(const Expression& call);
 
+// `expression` is the text of `stored_expression`, bound again. Gives its calls the rules that those had.
+void KeepRegexRules(const Expression& stored_expression, Expression& expression);
+
+// Gives `call` the legacy rules if it has a constant pattern that PostgreSQL's rules find invalid.
+void UseLegacyRulesForInvalidRegex(Expression& call);
+
 // Returns RE2's syntax, with capturing groups. Throws 0A000 for an unsupported pattern.
 std::string TranslateLegacyRegex(std::string_view pattern, RegexOptions options);
 

@@ -19,6 +19,13 @@ Value IsDistinct(const Arguments& arguments) { return ConvertBoolean(!AreEqual(a
 
 Value ReplaceEqualByNull(const Arguments& arguments) { return AreEqual(arguments) ? Value() : arguments[0]; }
 
+// NULL if the fields are equal, 0 if one is NULL, and otherwise the sign of their difference.
+Value CompareRowFields(const Arguments& arguments) {
+  if (IsNull(arguments[0]) || IsNull(arguments[1])) return int64_t{0};
+  const auto order = CompareNonNull(arguments.GetType(0), arguments[0], arguments[1]);
+  return std::is_eq(order) ? Value() : Value(int64_t{std::is_lt(order) ? -1 : 1});
+}
+
 Value ReplaceEqualLocalTimeByNull(const Arguments& arguments) {
   if (IsNull(arguments[0]) || IsNull(arguments[1])) return arguments[0];
   Value instant = arguments[0];
@@ -96,6 +103,7 @@ void AddSyntaxFunctions(FunctionList& list) {
   const size_t first_index = list.size();
   list.push_back({"IS DISTINCT FROM", {kAnyElement, kAnyElement}, kBoolean, IsDistinct});
   list.push_back({"NULLIF", {kAnyElement, kAnyElement}, kAnyElement, ReplaceEqualByNull});
+  list.push_back({"ROW COMPARISON", {kAnyElement, kAnyElement}, kInt4, CompareRowFields});
   for (const TypeId type : {kDate, kTimestamp}) {
     list.push_back(
         {kLocalTimeNullIfName, {type, kTimestampTz}, type, ReplaceEqualLocalTimeByNull, Volatility::kStable});

@@ -144,7 +144,7 @@ void Optimizer::FoldQuery(Query& query) {
 
 NodePointer Optimizer::PlanQuery(Query& query, SlotRange result, bool is_repeated) {
   program_.stack_guard.CheckDepth();
-  HoistOutputs(query);
+  HoistOutputs(query, is_repeated);
   MoveHavingConditionsToFilter(query);
   FoldQuery(query);
   LockPlan locks = PlanLocks(query, [this] { return AllocateSlot(TypeId::kBoolean); });

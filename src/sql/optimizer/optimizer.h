@@ -56,7 +56,7 @@ class Optimizer {
   [[nodiscard]] bool CanInline(const Cte& cte) const;
   void FoldQuery(Query& query);
   // In output_hoisting.cc. Makes `query` compute the outputs of the plain subqueries in its FROM where it uses them.
-  void HoistOutputs(Query& query);
+  void HoistOutputs(Query& query, bool is_repeated);
   void HoistSourceOutputs(Source& source, bool is_nullable, Query& reader);
 
   // The node sets `result`, which is empty if no column is needed.

@@ -38,10 +38,10 @@ bool ReadsLargeColumn(const Expression& expression) {
 }
 
 // A subquery may read a CTE that exists only within `query`. A join or a window of `reader` would store the inputs of
-// the output instead of its result.
+// the output instead of its result, and so would the hash table of a reader that runs for each outer row.
 bool CanHoistOutput(const Expression& output, const Query& query, const Query& reader) {
-  const bool may_store_rows =
-      !reader.windows.empty() || reader.sources.size() > 1 || reader.sources[0].kind == Source::Kind::kJoin;
+  const bool may_store_rows = reader.is_repeated || !reader.windows.empty() || reader.sources.size() > 1 ||
+                              reader.sources[0].kind == Source::Kind::kJoin;
   return !output.operands.empty() && CanSubstitute(output) &&
          (query.ctes.empty() || !ContainsKind(output, kSubquery)) && !(may_store_rows && ReadsLargeColumn(output));
 }
@@ -98,7 +98,8 @@ std::map<size_t, Expression> ExportInputs(Query& query, const Query& reader, boo
 
 }  // namespace
 
-void Optimizer::HoistOutputs(Query& query) {
+void Optimizer::HoistOutputs(Query& query, bool is_repeated) {
+  query.is_repeated = is_repeated;
   // An INSERT uses every output of its query.
   if (std::exchange(query.has_hoisted_outputs, true) || (query.write && query.write->kind == Write::Kind::kInsert))
     return;
@@ -107,7 +108,8 @@ void Optimizer::HoistOutputs(Query& query) {
   VisitLeafSources(query.sources, false, [&](Source& source, bool) {
     InlineCte(source);
     std::ranges::copy(source.lateral_slots, std::back_inserter(lateral_slots));
-    if (source.kind == Source::Kind::kQuery) HoistOutputs(*source.queries[0]);
+    if (source.kind == Source::Kind::kQuery)
+      HoistOutputs(*source.queries[0], is_repeated || !source.lateral_slots.empty());
   });
   VisitLeafSources(query.sources, false, [&](Source& source, bool is_nullable) {
     if (source.kind != Source::Kind::kQuery) return;

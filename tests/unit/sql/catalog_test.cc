@@ -130,6 +130,36 @@ TEST(CatalogTest, StoredRegularExpressionsKeepTheRulesOfTheirRelease) {
     EXPECT_EQ(client.Query(fmt::format("INSERT INTO t VALUES (4, 'b1') ON CONFLICT (({})) DO NOTHING", suffix)),
               "INSERT 0 0");
     EXPECT_EQ(client.Query(fmt::format("CREATE UNIQUE INDEX ON t (({}))", number)), "23505");
+    // This binds the expressions again.
+    EXPECT_EQ(client.Query("ALTER TABLE t ALTER code TYPE varchar(99)"), "ALTER TABLE");
+    EXPECT_EQ(client.Query("UPDATE t SET note = 'a'"), "UPDATE 3");
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (4, 'a b')"), "23514");
+  });
+}
+
+TEST(CatalogTest, ViewOfFormatVersion3KeepsSyntaxThatPostgresRejects) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    // The first pattern is invalid. The second is valid, and has PostgreSQL's capture groups.
+    const std::string query = R"( SELECT COALESCE(unnest(ARRAY[1, NULL]), 0), 'a-b' ~ '^[\w-.]+$' AS is_word,
+        substring('INV-1' from '^(?:INV|INV-)(.*)$'), CASE WHEN true THEN unnest(ARRAY[3, 4]) END AS number)";
+    ASSERT_EQ(client.Query("CREATE VIEW v AS SELECT 1 AS a, true AS b, 'a' AS c, 1 AS d"), "CREATE VIEW");
+    const std::unique_ptr<engine::Transaction> transaction = server.engine->CreateTransaction(1000);
+    transaction->Begin();
+    std::string bytes;
+    ASSERT_TRUE(transaction->LockAndGet(engine::kCatalogTree, "v", bytes));
+    stored::Entry entry;
+    ASSERT_TRUE(entry.ParseFromString(bytes));
+    entry.set_format_version(3);
+    entry.mutable_view()->clear_has_postgres_syntax();
+    entry.mutable_view()->set_final_text(query);
+    transaction->Put(engine::kCatalogTree, "v", entry.SerializeAsString());
+    transaction->Commit();
+
+    EXPECT_EQ(client.Query("ALTER VIEW v RENAME TO old; CREATE VIEW v AS SELECT * FROM old"), "CREATE VIEW");
+    EXPECT_EQ(client.Query("SELECT concat_ws(' ', a, b, c, d) FROM v"), "1 t 1 3;0 t 1 4");
+    EXPECT_EQ(client.Query("SELECT COALESCE(unnest(ARRAY[a]), 0) FROM old"), "0A000");
+    EXPECT_EQ(client.Query(R"(SELECT c ~ '^[\w-.]+$' FROM old)"), "2201B");
   });
 }
 
