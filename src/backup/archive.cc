@@ -56,9 +56,11 @@ absl::Status Archive::Refresh() {
   if (!absl::IsDataLoss(checkpoint_status)) HEXAD_RETURN_IF_ERROR(checkpoint_status);
   HEXAD_ASSIGN_OR_RETURN(const auto log_objects, ListNumberedObjects(store_, kLogDirectory));
   if (!log_objects.empty()) RequireLogNumber(log_objects.back().first);
-  const uint64_t newest_number = newest_log_number_;
-  HEXAD_RETURN_IF_ERROR(ReadNewEntries());
-  if (catalog_.log_number() >= newest_number) return absl::OkStatus();
+  const absl::Status read_status = ReadNewEntries();
+  if (!absl::IsDataLoss(read_status)) HEXAD_RETURN_IF_ERROR(read_status);
+  if (MayHaveHead(recorded_head_)) RequireLogNumber(recorded_head_.log_number());
+  HEXAD_RETURN_IF_ERROR(read_status);
+  if (catalog_.log_number() >= newest_log_number_) return absl::OkStatus();
   HEXAD_RETURN_IF_ERROR(checkpoint_status);
   return MakeError(absl::StatusCode::kDataLoss, "the backup object {}{} is missing", store_.GetDirectory(),
                    FormatLogName(catalog_.log_number() + 1));
@@ -68,6 +70,7 @@ absl::Status Archive::Reload() {
   RequireLogNumber(catalog_.log_number());
   Archive reloaded(store_);
   reloaded.RequireLogNumber(newest_log_number_);
+  reloaded.RequireHead(recorded_head_);
   absl::Status status = reloaded.Refresh();
   if (!status.ok() && !absl::IsDataLoss(status)) return status;
   catalog_ = std::move(reloaded.catalog_);
@@ -111,6 +114,7 @@ absl::Status Archive::AppendEntry(ObjectContents contents) {
 absl::Status Archive::ReplaceCatalog(pb::Catalog catalog, uint64_t log_id) {
   catalog.set_log_number(std::max(newest_log_number_, catalog_.log_number()) + 1);
   catalog.set_log_id(log_id);
+  if (catalog_.log_number() == 0) catalog.set_origin_id(log_id);
   ObjectContents contents;
   contents.header.set_id(log_id);
   *contents.header.mutable_catalog() = catalog;
@@ -142,6 +146,7 @@ pb::BackupHead CreateBackupHead(const std::string& store_url, const Archive& arc
   head.set_store_url(store_url);
   head.set_archive_directory(archive.GetStore().GetDirectory());
   head.set_log_number(archive.GetCatalog().log_number());
+  head.set_origin_id(archive.GetCatalog().origin_id());
   return head;
 }
 

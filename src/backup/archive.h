@@ -26,8 +26,12 @@ class Archive {
   absl::Status Refresh();
   // The same, but it does not build on the catalog, which the store may no longer match.
   absl::Status Reload();
-  // The store has had this log object.
-  void RequireLogNumber(uint64_t log_number) { newest_log_number_ = std::max(newest_log_number_, log_number); }
+  // Later refreshes require the log object of `head`, if MayHaveHead.
+  void RequireHead(const pb::BackupHead& head) { recorded_head_ = head; }
+  // False if the catalog shows that `head` is of another store.
+  [[nodiscard]] bool MayHaveHead(const pb::BackupHead& head) const {
+    return catalog_.log_number() == 0 || catalog_.origin_id() == head.origin_id();
+  }
   // Applies the log objects that follow the catalog, up to the first that does not exist. Usually one request.
   absl::Status ReadNewEntries();
   // Creates the next log object. Aborted if another writer has; the catalog then includes that one. After any other
@@ -42,6 +46,8 @@ class Archive {
   static absl::Status WriteCheckpoint(const ArchiveStore& store, const pb::Catalog& catalog);
 
  private:
+  // The store has had this log object.
+  void RequireLogNumber(uint64_t log_number) { newest_log_number_ = std::max(newest_log_number_, log_number); }
   absl::Status LoadNewerCheckpoint();
   absl::Status ApplyObject(const pb::ObjectHeader& header);
 
@@ -49,6 +55,7 @@ class Archive {
   pb::Catalog catalog_;
   pb::LogEntry last_entry_;
   uint64_t newest_log_number_ = 0;
+  pb::BackupHead recorded_head_;
 };
 
 // The record in etcd for the end of `archive`, which is in the store at `store_url`.

@@ -91,6 +91,7 @@ void BeginHistory(uint64_t history_id, pb::Catalog& catalog) {
   pb::Catalog former = std::exchange(catalog, {});
   catalog.set_log_number(former.log_number());
   catalog.set_history_id(history_id);
+  catalog.set_origin_id(former.origin_id());
   catalog.set_horizon_us(former.horizon_us());
   catalog.mutable_lost_run_ids()->Swap(former.mutable_lost_run_ids());
   catalog.mutable_former_histories()->Swap(former.mutable_former_histories());

@@ -51,7 +51,7 @@ Json DescribeRange(const pb::LogPoint& first, const pb::LogPoint& last) {
 bool RequireRecordedHead(const ClusterDirectory& cluster, ClusterClient& client, backup::Archive& archive) {
   const absl::StatusOr<pb::BackupHead> head = client.GetStore().ReadBackupHead(GetTime() + kHeadTimeout);
   if (head.ok() && backup::IsHeadOfArchive(*head, GetBackupConfig(cluster).location.url, archive.GetStore())) {
-    archive.RequireLogNumber(head->log_number());
+    archive.RequireHead(*head);
   }
   return head.ok();
 }

@@ -265,7 +265,7 @@ class Archiver::Components {
     const TimePoint start_time = GetTime();
     const uint64_t previous_lsn = GetHead(GetCatalog()).lsn();
     if (IsHeadOfArchive(recorded_head_, options_.store_url, archive_->GetStore())) {
-      monitor_->SetRecordedLogNumber(recorded_head_.log_number());
+      monitor_->SetRecordedHead(recorded_head_);
     }
     absl::Status status = monitor_->ReadStore();
     UpdateLineage();

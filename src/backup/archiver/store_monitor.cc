@@ -8,9 +8,10 @@
 
 namespace hexad::backup {
 
-void StoreMonitor::SetRecordedLogNumber(uint64_t log_number) {
+void StoreMonitor::SetRecordedHead(const pb::BackupHead& head) {
+  if (!archive_.MayHaveHead(head)) return;
   // While another archiver writes, only this one's view of the store is damaged.
-  if (std::exchange(recorded_log_number_, log_number) != log_number && damage_time_) damage_time_ = GetTime();
+  if (std::exchange(recorded_head_, head).log_number() != head.log_number() && damage_time_) damage_time_ = GetTime();
 }
 
 bool StoreMonitor::IsReadDue() const {
@@ -40,7 +41,7 @@ absl::Status StoreMonitor::UpdateCatalog() {
   const TimePoint start_time = GetTime();
   HEXAD_ASSIGN_OR_RETURN(const bool is_known_store, HasLogObject(known_object_));
   const bool is_refresh_due = !is_known_store || damage_time_ || start_time >= next_refresh_time_;
-  if (is_refresh_due) archive_.RequireLogNumber(recorded_log_number_);
+  if (is_refresh_due) archive_.RequireHead(recorded_head_);
   const absl::Status status = !is_known_store  ? archive_.Reload()
                               : is_refresh_due ? archive_.Refresh()
                                                : archive_.ReadNewEntries();

@@ -17,8 +17,7 @@ class StoreMonitor {
   StoreMonitor(Environment& environment, const ArchiverOptions& options, Archive& archive)
       : environment_(environment), options_(options), archive_(archive) {}
 
-  // From pb::BackupHead.
-  void SetRecordedLogNumber(uint64_t log_number);
+  void SetRecordedHead(const pb::BackupHead& head);
   // A log object may be written only after ReadStore has succeeded.
   [[nodiscard]] bool IsReadDue() const;
   // Suspends.
@@ -38,7 +37,7 @@ class StoreMonitor {
   Environment& environment_;
   const ArchiverOptions& options_;
   Archive& archive_;
-  uint64_t recorded_log_number_ = 0;
+  pb::BackupHead recorded_head_;
   // The newest one at the last read. A newer one could have been written to a store that had been replaced.
   LogObject known_object_;
   TimePoint next_check_time_;
