@@ -121,9 +121,11 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [One controller without the (backup) table silenced the backup alert](bugs/one_controller_silences_backup_alert.md)
 - [One controller without the store's mount stopped the other archivers](bugs/one_empty_store_stops_all_archivers.md)
 - [The manual said that an outage does not count towards the retention](bugs/outage_expires_backup.md)
+- [After a rebuild, a restore had the users of another time](bugs/rebuild_forgets_times_of_user_changes.md)
 - [A rebuild of etcd brought back a removed user and a former password](bugs/rebuild_forgets_user_changes.md)
 - [A rebuild replaced a segment with an empty one, and its intact disks then deleted it](bugs/rebuild_replaces_segment_with_empty_one.md)
 - [A rebuild of etcd revived a commit that a read had shown as absent](bugs/rebuild_revives_absent_commit.md)
+- [A rebuild took an abandoned cut after a writer had kept its epoch](bugs/rebuild_takes_cut_after_writer_kept_epoch.md)
 - [A rebuild took a controller's cut of an abandoned history](bugs/rebuild_takes_cut_of_abandoned_history.md)
 - [A refused rebuild ended every session of the running writer](bugs/refused_rebuild_ends_all_sessions.md)
 - [`backup status` reported LSNs that could not be restored](bugs/reported_earliest_lsn_is_refused.md)
@@ -133,6 +135,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A restore on hosts with data was skipped silently](bugs/restore_on_used_hosts_is_skipped.md)
 - [The end of a restore undid `hexad user password`](bugs/restore_undoes_user_commands.md)
 - [A rolled-back cluster spliced two histories in its backup](bugs/rolled_back_cluster_splices_backup.md)
+- [A site without the store's mount stopped the other archivers](bugs/site_without_store_stops_all_archivers.md)
 - [The status page hid problems of the backup](bugs/status_page_hides_backup_problems.md)
 - [The backup's stores broke thirteen rules of S3, NFS and POSIX](bugs/store_breaks_vendor_rules.md)
 
@@ -151,6 +154,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The output of an enum corrupted the reply stream](bugs/enum_output_corrupts_reply_stream.md)
 - [A busy thread's full link ends after 30 s](bugs/full_link_of_busy_thread_ends_after_30_s.md)
 - [A client that was killed during a blocked COPY kept its locks](bugs/killed_copy_client_keeps_locks.md)
+- [lib/pq repeated a statement whose outcome was unknown](bugs/lib_pq_repeats_committed_statement.md)
 - [A storm of logins with retries admits no client](bugs/login_storm_with_retries_admits_no_client.md)
 - [A query of over 64 MiB ended the connection](bugs/long_query_ends_connection.md)
 - [256 session threads aborted the writer](bugs/many_session_threads_abort_the_writer.md)
@@ -273,6 +277,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The audit log omitted names and refusals](bugs/audit_log_omits_names_and_refusals.md)
 - [The manual's commands showed the administrator's password](bugs/bench_shows_password_to_other_users.md)
 - [A deposed writer ignored its successor's REVOKE](bugs/deposed_writer_ignores_revoke.md)
+- [A dump did not restore after a table's owner was created again](bugs/dump_fails_after_owner_is_recreated.md)
 - [A referential action ran a table's expressions with the caller's privileges](bugs/foreign_key_action_runs_as_caller.md)
 - [A former owner kept an earlier grant](bugs/former_owner_keeps_privileges.md)
 - [A new user got the access of a removed user of its name](bugs/recreated_user_regains_grants.md)
@@ -352,10 +357,12 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [With defer_locks, a wait for a table lock failed with 55P03](bugs/deferred_reference_causes_lock_timeout.md)
 - [DELETE skipped a row whose unique key another row had taken](bugs/delete_by_unique_list_skips_row.md)
 - [`DISTINCT ON` was applied after a set-returning function](bugs/distinct_on_drops_set_function_rows.md)
+- [DROP TABLE ... CASCADE kept a check that compares with the table's regclass](bugs/drop_cascade_keeps_regclass_comparison.md)
 - [Dropping a table made another one refuse schema changes and restores](bugs/dropped_regclass_table_blocks_schema_changes.md)
 - [pg_dump during a migration lost a column's values](bugs/dump_during_migration_loses_column.md)
 - [`EXISTS` evaluated its select list](bugs/exists_evaluates_select_list.md)
 - [A guarded condition failed where PostgreSQL returns rows](bugs/filter_order_fails_valid_query.md)
+- [Two fixes refused queries that 0.3.0 answered correctly](bugs/fixes_refuse_valid_queries.md)
 - [Floats had no -0](bugs/float_has_no_negative_zero.md)
 - [FOR UPDATE did not exclude new references](bugs/for_update_admits_new_references.md)
 - [A FOR UPDATE portal lost its locks at ROLLBACK TO](bugs/for_update_cursor_loses_locks.md)
@@ -365,6 +372,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Deleting a parent failed beside an open change of its child](bugs/foreign_key_fails_instead_of_waiting.md)
 - [A cursor WITH HOLD returned rows that were rolled back](bugs/held_cursor_returns_rolled_back_rows.md)
 - [A join or a window over a view stored the view's wide inputs](bugs/hoisted_output_buffers_wide_column.md)
+- [A correlated subquery on a view stored the view's wide inputs](bugs/hoisted_output_buffers_wide_column_in_subquery.md)
 - [`pg_indexes.indexdef` did not quote identifiers](bugs/index_definition_omits_quotes.md)
 - [An index on `(a, a)` got another name than in PostgreSQL](bugs/index_name_with_repeated_column.md)
 - [Widening an interval column changed its default](bugs/interval_default_changes_with_column_type.md)
@@ -387,6 +395,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A one-key write changed a row that was inserted while it waited](bugs/one_key_write_changes_reinserted_row.md)
 - [After its own schema change, REPEATABLE READ listed the latest schema](bugs/own_schema_change_hides_snapshot_listing.md)
 - [A committed char(n)() value could not be read](bugs/padded_array_is_stored_but_unreadable.md)
+- [A moving window frame stored an aggregate state for each row](bugs/peer_frame_stores_state_for_each_row.md)
 - [Successful pipelined INSERTs used two sequence values each](bugs/pipelined_insert_skips_sequence_values.md)
 - [Planning a long list ignored the statement timeout](bugs/planning_of_long_key_list_ignores_timeout.md)
 - [A portal saw writes that followed its Bind](bugs/portal_snapshot_at_first_fetch.md)
@@ -412,6 +421,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A rolled-back ALTER SEQUENCE left the counter wrapped or out of bounds](bugs/rolled_back_alter_sequence_moves_counter.md)
 - [A rolled-back ALTER SEQUENCE repeated values](bugs/rolled_back_alter_sequence_repeats_values.md)
 - [After a rolled-back schema change, REPEATABLE READ listed the latest schema](bugs/rolled_back_change_lists_latest_schema.md)
+- [A rolled-back migration left an identity column exhausted](bugs/rolled_back_widening_exhausts_sequence.md)
 - [A row comparison after a comma was refused](bugs/row_comparison_after_comma_is_refused.md)
 - [A schema change stopped all writes that check a foreign key](bugs/schema_change_stalls_foreign_key_writes.md)
 - [Common schema changes decoded the whole catalog](bugs/schema_changes_decode_whole_catalog.md)
@@ -445,7 +455,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A write with IN (SELECT ...) stored its whole table](bugs/update_with_in_subquery_hashes_whole_table.md)
-- [The fixes of regular expressions changed stored indexes and checks](bugs/upgrade_changes_stored_regex.md)
+- [After the upgrade, an index on a regular expression missed rows](bugs/upgrade_leaves_regex_index_stale.md)
+- [After the upgrade, stored checks and views with a common pattern failed](bugs/upgrade_rejects_stored_regex.md)
 - [An upsert changed a row that its statement had already written](bugs/upsert_changes_row_written_by_same_statement.md)
 - [VALIDATE CONSTRAINT accepted a violated foreign key](bugs/validate_foreign_key_misses_moved_row.md)
 - [VALIDATE CONSTRAINT accepted a table with an orphan](bugs/validate_misses_moved_orphan.md)
@@ -454,6 +465,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A volatile output that is also a sort key ran twice](bugs/volatile_sort_key_evaluated_twice.md)
 - [A subquery with a volatile function counted as stable](bugs/volatile_subquery_is_treated_as_stable.md)
 - [A statement with hexad_wait_for_lsn read dropped trees as empty](bugs/wait_for_lsn_keeps_outdated_plan.md)
+- [Widening a column gave its stored check the new regular expression rules](bugs/widening_changes_stored_regex_check.md)
 - [Widening a column left rows that violate a check](bugs/widening_skips_check_validation.md)
 - [Writers outpaced CREATE INDEX CONCURRENTLY](bugs/writers_outpace_concurrent_index.md)
 - [A write in WITH could skip all foreign keys](bugs/writing_cte_portal_skips_foreign_keys.md)
@@ -493,6 +505,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 
 - [What was tried for each known issue of release 0.2.1](bugs/attempts_at_known_issues.md)
 - [Three simulator seeds that fail](bugs/failing_simulator_seeds.md)
+- [Random query seeds 111 and 116 differed from PostgreSQL](bugs/postgres_fails_min_with_ties.md)
 - [The simulator's shadow log missed a cut, and reported a correct page as wrong](bugs/shadow_log_misses_cut_before_etcd_loss.md)
 - [The simulator's fault budget omitted the nodes that an episode declared lost](bugs/fault_budget_omits_declared_loss.md)
 - [Loosened checks and unreliable tests](bugs/loosened_checks.md)
@@ -541,6 +554,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A recovery began to use a log segment that had no read quorum](bugs/log_segment_used_without_read_quorum.md)
 - [An etcd election restarted the writer's timeout](bugs/etcd_election_restarts_writer_timeout.md)
 - [With log nodes, a failover under load made every copy gossip](bugs/failover_causes_gossip_storm.md)
+- [A controller or server that returned did not report lost commits](bugs/returning_process_hides_lost_commits.md)
 - [A site's return starved the writer with TLS handshakes](bugs/site_return_starves_writer.md)
 - [A paced copy held the durable point until writes stopped](bugs/paced_copy_holds_durable_point.md)
 - [Writes are refused for 0.1 s when a node stalls for over 15 s in a site outage](bugs/replacement_in_outage_refuses_writes.md)

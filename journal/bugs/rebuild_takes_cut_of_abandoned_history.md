@@ -8,7 +8,7 @@
 the first start passed as a continuation of the second.
 
 **Fix.** It also compares each cut's random id. A node's check of etcd uses the same function. A writer that keeps its epoch through the
-rollback, as in a restored memory image, is not covered.
+rollback, as in a restored memory image, needed [another fix](rebuild_takes_cut_after_writer_kept_epoch.md).
 
 **Test.** `backup/rebuild_takes_cut_of_abandoned_history`.
 

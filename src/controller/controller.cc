@@ -52,6 +52,7 @@ class Controller::Components {
     absl::Status status;
     RunOnLoop(loop, [&] { status = ServeRequests(); });
     HEXAD_RETURN_IF_ERROR(status);
+    Spawn(loop, [this] { witness_service_.LoadRecord(); });
     Spawn(loop, [this] { reconciler_.Run(); });
     Spawn(loop, [this] { server_monitor_.Run(); });
     Spawn(loop, [this] { pause_detector_.Run(); });
@@ -95,6 +96,7 @@ class Controller::Components {
     pb::ClusterStatus status = BuildClusterStatus(
         {options_, state_, leadership_, server_monitor_, pause_detector_.GetResumeTime()}, request, GetTime());
     status.set_recent_crash_count(recent_crash_count_);
+    if (state_.GetVolume()) status.set_lost_commits(witness_service_.ReportLostCommits(*state_.GetVolume()));
     if (status_extension_) status_extension_(status);
     const std::scoped_lock lock(peers_mutex_);
     status.mutable_unhealthy_peers()->Add(unhealthy_peers_.begin(), unhealthy_peers_.end());

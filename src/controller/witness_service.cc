@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "metadata/state_file.h"
 #include "protocol/cuts.h"
 
@@ -16,7 +19,35 @@ bool IsOutdated(const pb::WitnessRecord& record, const pb::WitnessRecord& stored
          HasLastCutOf(stored.volume_epoch(), record.volume_epoch());
 }
 
+// The highest LSN of `record` that `volume_epoch`, which is of the same volume, has voided without consent, or 0.
+uint64_t FindLostLsn(const pb::WitnessRecord& record, const pb::VolumeEpoch& volume_epoch) {
+  const bool is_lost = HasLastCutOf(volume_epoch, record.volume_epoch()) &&
+                       IsVoidWithoutConsent(volume_epoch, Lsn::FromValue(record.commit_lsn()));
+  return std::max(record.lost_lsn(), is_lost ? record.commit_lsn() : 0);
+}
+
+// The record that replaces `stored`.
+pb::WitnessRecord MergeRecords(const pb::WitnessRecord& stored, const pb::WitnessRecord& record) {
+  pb::WitnessRecord merged = IsOutdated(record, stored) ? stored : record;
+  const uint64_t stored_lost_lsn =
+      stored.volume_id() == record.volume_id() ? FindLostLsn(stored, merged.volume_epoch()) : 0;
+  merged.set_lost_lsn(std::max(stored_lost_lsn, FindLostLsn(record, merged.volume_epoch())));
+  return merged;
+}
+
 }  // namespace
+
+std::string WitnessService::ReportLostCommits(const pb::VolumeRecord& volume) {
+  if (!record_ || record_->volume_id() != volume.volume_id()) return "";
+  const Lsn lost_lsn = Lsn::FromValue(FindLostLsn(*record_, volume.volume_epoch()));
+  if (lost_lsn == Lsn()) return "";
+  const std::string report = fmt::format(
+      "acknowledged commits have been lost: {} knows of commits up to LSN {}, but the volume was opened at LSN {}, as "
+      "after a restore of disks. To end this report, stop that controller and delete its file data/{}",
+      name_, lost_lsn, ClampToCuts(volume.volume_epoch(), lost_lsn), kFileName);
+  if (!std::exchange(has_logged_loss_, true)) spdlog::error("{}", report);
+  return report;
+}
 
 void WitnessService::AddHandlers(RpcServer& server) {
   server.HandleCalls<pb::WitnessRequest, pb::WitnessRecord>(
@@ -49,9 +80,11 @@ absl::StatusOr<pb::WitnessRecord> WitnessService::HandleRequest(const pb::Witnes
     }
     record_ = status.ok() ? stored : pb::WitnessRecord();
   }
-  if (request.has_record() && !IsOutdated(request.record(), *record_)) {
-    HEXAD_RETURN_IF_ERROR(metadata::WriteStateFile(disk, kFileName, request.record()));
-    record_ = request.record();
+  if (!request.has_record()) return *record_;
+  pb::WitnessRecord merged = MergeRecords(*record_, request.record());
+  if (merged.SerializeAsString() != record_->SerializeAsString()) {
+    HEXAD_RETURN_IF_ERROR(metadata::WriteStateFile(disk, kFileName, merged));
+    record_ = std::move(merged);
   }
   return *record_;
 }

@@ -16,6 +16,10 @@ class WitnessService {
   WitnessService(Environment& environment, std::string name) : environment_(environment), name_(std::move(name)) {}
 
   void AddHandlers(RpcServer& server);
+  // Reads the file. Suspends.
+  void LoadRecord() { HandleRequest({}).IgnoreError(); }
+  // Returns ClusterStatus.lost_commits, and logs it once. Never suspends.
+  std::string ReportLostCommits(const pb::VolumeRecord& volume);
 
  private:
   // Returns the stored record, after saving that of `request`.
@@ -26,6 +30,7 @@ class WitnessService {
   FiberMutex mutex_;
   // Empty until the file has been read.
   std::optional<pb::WitnessRecord> record_;
+  bool has_logged_loss_ = false;
 };
 
 }  // namespace hexad::controller

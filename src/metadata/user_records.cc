@@ -3,6 +3,7 @@
 #include "metadata/etcd_authorization.h"
 #include "metadata/keys.h"
 #include "metadata/utf8.h"
+#include "protocol/lsn.h"
 #include "runtime/event_loop.h"
 
 namespace hexad::metadata {
@@ -50,7 +51,9 @@ absl::Status AddUserChange(const std::string& name, const KeyValueResult& result
   changes.set_count(changes.count() + 1);
   pb::UserChange& change = *changes.add_changes();
   change.set_name(name);
-  change.set_commit_lsn(std::max(volume.commit_lsn(), lease.commit_lsn()));
+  const uint64_t commit_lsn = std::max(volume.commit_lsn(), lease.commit_lsn());
+  // A rebuilt etcd has no commit LSN until a writer has opened the volume. Every commit so far is of an earlier epoch.
+  change.set_commit_lsn(commit_lsn != 0 ? commit_lsn : Lsn(volume.volume_epoch().epoch(), 0).GetValue());
   // A store that never suspends is also used outside a loop. The time is then unknown.
   if (const EventLoop* loop = EventLoop::GetCurrent()) {
     change.set_time_us(loop->GetClock().GetWallTime().time_since_epoch().count());

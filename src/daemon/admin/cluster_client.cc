@@ -145,13 +145,15 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
   return replies->best;
 }
 
-std::vector<std::string> ClusterClient::ListUnhealthyControllers(std::vector<std::string>& crashing_names) {
+std::vector<std::string> ClusterClient::ListUnhealthyControllers(std::vector<std::string>& crashing_names,
+                                                                 std::string& lost_commits) {
   const ProcessList controllers = config_.ListProcesses(ProcessKind::kController);
   pb::ClusterStatusRequest request;
   request.set_omit_segments(true);
   std::vector<std::string> names;
   RunConcurrently(controllers.size(), controllers.size(), [&](size_t index) {
     const auto status = GetRpcClient(*controllers[index]).Call<pb::ClusterStatus>(request, GetTime() + kStatusTimeout);
+    if (status.ok() && !status->lost_commits().empty()) lost_commits = status->lost_commits();
     if (!status.ok() || !status->etcd_error().empty() || status->active_controller().empty()) {
       names.push_back(controllers[index]->name);
     } else if (status->recent_crash_count() >= kCrashLoopCount) {

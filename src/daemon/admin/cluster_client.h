@@ -50,8 +50,10 @@ class ClusterClient {
                                                          std::vector<std::string>* names_without_backup = nullptr);
 
   // The names of the controllers that do not reply, or that have not read the active one's name from etcd.
-  // Appends the other controllers to `crashing_names` if they are in a crash loop.
-  std::vector<std::string> ListUnhealthyControllers(std::vector<std::string>& crashing_names);
+  // Appends the other controllers to `crashing_names` if they are in a crash loop. Sets `lost_commits` if any
+  // controller has ClusterStatus.lost_commits.
+  std::vector<std::string> ListUnhealthyControllers(std::vector<std::string>& crashing_names,
+                                                    std::string& lost_commits);
 
   // True if the etcd member at `address` replies, and has a leader.
   bool IsEtcdMemberHealthy(const std::string& address);

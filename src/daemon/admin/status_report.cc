@@ -136,7 +136,9 @@ void FetchUnlistedEtcdVoters(ClusterClient& client, StatusReport& report) {
 // A StatusReport does not wait for the standby controllers, as a silent one would delay every status.
 std::string DescribeUnhealthyControllers(ClusterClient& client) {
   std::vector<std::string> crashing_names;
-  const std::vector<std::string> names = client.ListUnhealthyControllers(crashing_names);
+  std::string lost_commits;
+  const std::vector<std::string> names = client.ListUnhealthyControllers(crashing_names, lost_commits);
+  if (!lost_commits.empty()) return lost_commits;
   if (!names.empty()) return "these controllers do not reply, or cannot read etcd: " + FormatShortList(names);
   if (crashing_names.empty()) return "";
   std::ranges::sort(crashing_names);
@@ -209,6 +211,7 @@ std::string StatusReport::DescribeHealthProblem(std::chrono::duration<double> ma
   }
   if (!cluster || cluster->controller() != cluster->active_controller()) return "no active controller replies";
   if (!cluster->unknown_reason().empty()) return cluster->unknown_reason();
+  if (!cluster->lost_commits().empty()) return cluster->lost_commits();
   if (!host_mismatch.empty()) return host_mismatch;
   for (const pb::ClusterStatus::Node& node : cluster->nodes()) {
     if (node.state() != "up") return fmt::format("the state of {} is {}", node.name(), node.state());

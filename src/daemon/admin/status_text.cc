@@ -233,6 +233,9 @@ std::string FormatStatusText(const StatusReport& report, bool list_all_nodes) {
     summary.push_back({"Segments", "Unknown: " + (report.cluster ? report.cluster->unknown_reason()
                                                                  : "neither etcd nor a controller replies")});
   }
+  if (report.cluster && !report.cluster->lost_commits().empty()) {
+    summary.push_back({"Data loss", report.cluster->lost_commits()});
+  }
   if (!report.host_mismatch.empty()) summary.push_back({"Hosts", report.host_mismatch});
   if (report.cluster) summary.push_back({"Backup", DescribeBackup(report.cluster->backup())});
   if (!report.controllers_without_backup.empty()) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "metadata/cluster_store.h"
@@ -66,7 +67,7 @@ class RebuildPlanner {
     for (const auto& [name, report] : controller_reports_) {
       // A controller's disk may be of another history, if the rest of the cluster has been restored from snapshots.
       if (report.volume_id() == plan_.volume.volume_id() && report.volume_epoch().epoch() > volume_epoch.epoch() &&
-          HaveSameCuts(report.volume_epoch(), volume_epoch)) {
+          HaveSameCuts(report.volume_epoch(), volume_epoch) && !VoidsCommits(report.volume_epoch())) {
         RecordProbe("rebuild.cut_from_controller");
         volume_epoch = report.volume_epoch();
       }
@@ -77,6 +78,13 @@ class RebuildPlanner {
     plan_.volume.mutable_volume_epoch()->set_epoch(epoch);
     plan_.volume.set_writer_confirms_reads(true);
     return absl::OkStatus();
+  }
+
+  // A writer that keeps its epoch through a rollback shares every earlier cut with the abandoned history.
+  [[nodiscard]] bool VoidsCommits(const pb::VolumeEpoch& volume_epoch) const {
+    return std::ranges::any_of(reports_ | std::views::values, [&](const pb::DiskReport& report) {
+      return IsVoidWithoutConsent(volume_epoch, Lsn::FromValue(report.durable_lsn()));
+    });
   }
 
   void CollectMemberships() {

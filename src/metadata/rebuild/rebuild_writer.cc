@@ -51,7 +51,7 @@ absl::Status RebuildWriter::WritePlan(const RebuildPlan& plan, uint64_t term_id)
   KeyValueTransaction read{.reads = {{kRevocationPrefix, true}, {kSegmentPrefix, true}, {kIndexPrefix, true}},
                            .is_large_scan = true};
   // A new member may not know the revocations, so a user that was created in the empty etcd is not trusted.
-  if (plan.records.revision() != 0) read.reads.push_back({kUserPrefix, true});
+  if (plan.records.revision() != 0) read.reads.insert(read.reads.end(), {{kUserPrefix, true}, {kUserChangesKey}});
   HEXAD_ASSIGN_OR_RETURN(const KeyValueResult previous, store_.Execute(read, GetTime() + timeout_));
   std::map<std::string, std::string> values = ListPreparedValues(plan);
   // A revocation in the empty etcd is newer than the nodes' records.

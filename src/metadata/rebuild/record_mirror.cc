@@ -99,9 +99,10 @@ class RecordMirror : public std::enable_shared_from_this<RecordMirror> {
   }
 
   absl::Status ReadRecords() {
-    HEXAD_ASSIGN_OR_RETURN(const KeyValueResult result,
-                           store_.Execute({.reads = {{kVolumeKey}, {kUserPrefix, true}, {kRevocationPrefix, true}}},
-                                          GetTime() + kRequestTimeout));
+    HEXAD_ASSIGN_OR_RETURN(
+        const KeyValueResult result,
+        store_.Execute({.reads = {{kVolumeKey}, {kUserPrefix, true}, {kUserChangesKey}, {kRevocationPrefix, true}}},
+                       GetTime() + kRequestTimeout));
     pb::VolumeRecord volume;
     HEXAD_RETURN_IF_ERROR(ParseOptionalRecord(result.reads[0], volume).status());
     // An etcd that awaits its rebuild has no users either.

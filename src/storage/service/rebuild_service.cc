@@ -36,6 +36,7 @@ pb::DiskReport DescribeDisk(CopyStore& store) {
   report.set_volume_id(store.GetManifests().GetManifest().volume_id());
   report.set_generation(metadata::GetGeneration(store.GetMetadataPosition().revision()));
   *report.mutable_volume_epoch() = store.GetEpochs().GetVolumeEpoch();
+  report.set_durable_lsn(store.GetEpochs().GetDurableLsn().GetValue());
   *report.mutable_metadata() = store.GetManifests().DescribeStoredMetadata();
   for (const auto& [segment, copy] : store.GetCopies()) {
     pb::DiskReport::Copy& description = *report.add_copies();

@@ -1,6 +1,7 @@
 #include "volume/failover/witnesses.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <memory>
@@ -97,6 +98,24 @@ pb::WitnessRecord CreateWitnessRecord(const VolumeState& state) {
     *record.mutable_volume_epoch() = view->volume->volume_epoch();
   }
   return record;
+}
+
+void SendLostCommitLsn(const VolumeState& state, const pb::VolumeEpoch& volume_epoch) {
+  const Lsn commit_lsn = state.commit_lsn.GetLsn();
+  if (!IsVoidWithoutConsent(volume_epoch, commit_lsn)) return;
+  spdlog::error(
+      "acknowledged commits have been lost: this server knows of commits up to LSN {}, but the volume was opened at "
+      "LSN {}",
+      commit_lsn, ClampToCuts(volume_epoch, commit_lsn));
+  pb::WitnessRequest request;
+  *request.mutable_record() = CreateWitnessRecord(state);
+  *request.mutable_record()->mutable_volume_epoch() = volume_epoch;
+  const TimePoint deadline = GetTime() + state.options.silence_timeout;
+  const std::vector<VolumeOptions::Controller>& controllers = state.options.controllers;
+  RunConcurrently(controllers.size(), controllers.size(), [&](size_t index) {
+    RpcClient client(state.environment.GetNetwork(), *EventLoop::GetCurrent(), controllers[index].address);
+    client.Call<pb::WitnessRecord>(request, deadline).IgnoreError();
+  });
 }
 
 Witnesses::Witnesses(VolumeState& state, uint64_t volume_id) : state_(state) {

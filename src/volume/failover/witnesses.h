@@ -12,6 +12,10 @@ namespace hexad::volume {
 // What this server knows.
 pb::WitnessRecord CreateWitnessRecord(const VolumeState& state);
 
+// If `volume_epoch` has voided this server's commit LSN without consent, sends both to the controllers, which report
+// the loss. It then suspends, for at most `silence_timeout`.
+void SendLostCommitLsn(const VolumeState& state, const pb::VolumeEpoch& volume_epoch);
+
 // A term's requests to the witnesses. It belongs to the control loop, and lives until the process ends.
 class Witnesses {
  public:

@@ -237,6 +237,8 @@ void WriterTerm::Depose(std::string reason) {
   Spawn(loop_, [this, reason = std::move(reason)] {
     const std::scoped_lock lock(listener_mutex_);
     listener_.HandleDeposition();
+    if (const auto view = state_.metadata.GetView(); view->volume)
+      SendLostCommitLsn(state_, view->volume->volume_epoch());
     const std::string message = "no longer the writer: " + reason;
     if (state_.environment.IsAutomaticRestartEnabled()) state_.environment.RestartProcess(message);
     spdlog::warn("{}", message);

@@ -13,6 +13,7 @@
 #include "runtime/fiber.h"
 #include "runtime/injected_bug.h"
 #include "runtime/probe.h"
+#include "volume/failover/witnesses.h"
 #include "volume/failover/writer_exit.h"
 
 namespace hexad::volume {
@@ -99,6 +100,7 @@ void RestartIfPositionIsVoid(VolumeState& state, const pb::VolumeEpoch& volume_e
   const Lsn position = state.commit_lsn.GetLsn();
   if (!IsVoid(volume_epoch, position) || !state.environment.IsAutomaticRestartEnabled()) return;
   RecordProbe("replica.void_position");
+  SendLostCommitLsn(state, volume_epoch);
   state.environment.RestartProcess(
       fmt::format("a recovery has discarded LSN {}, which this server has shown", position));
 }
