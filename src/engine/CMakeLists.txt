@@ -26,14 +26,14 @@ hexad_add_library(engine
     cache/atomic_write.cc
     cache/buffer_pool.cc
     cache/buffer_pool_cells.cc
-    cache/buffer_pool_compact.cc
-    cache/compact_frames.cc
+    cache/buffer_pool_partial.cc
     cache/frame_pool.cc
     cache/interruptible_wait.cc
     cache/load_throttle.cc
     cache/old_version_cache.cc
     cache/page_allocator.cc
-  cache/page_load.cc
+    cache/page_load.cc
+    cache/partial_frames.cc
     cache/snapshot_manager.cc
     cache/undo_log.cc
     locks/advisory_locks.cc

@@ -127,14 +127,15 @@ class BTreeEngine final : public Engine {
     if (frame_observer == nullptr) return;
     FramePool& frames = engine_.pool.GetFrames();
     const LoopIndex loop = engine_.loops.GetCurrentIndex();
-    for (size_t index = 0; index < frames.GetInitializedFrameCount(); ++index) {
-      Frame& frame = frames.GetFrame(index);
+    const auto observe_frame = [&](Frame& frame) {
       const PageId page_id = frame.GetPageId();
-      if (OldVersionCache::IsVersionId(page_id)) continue;
+      if (OldVersionCache::IsVersionId(page_id)) return;
       if (const SharedLatch latch = engine_.pool.TryLatchShared(frame, page_id, loop, Access::kScan)) {
         ObserveFrame(engine_.volume, FrameEvent::kRetained, page_id, latch.GetPage());
       }
-    }
+    };
+    for (size_t index = 0; index < frames.GetInitializedFrameCount(); ++index) observe_frame(frames.GetFrame(index));
+    for (Frame& frame : frames.GetPartialFrames().GetInitializedFrames()) observe_frame(frame);
   }
 
   void PublishPosition(Lsn position, bool is_writer) {

@@ -29,16 +29,6 @@ std::optional<CellOperation> ReadCellOperation(OperationReader& reader) {
   return reader.IsValid() ? std::optional(operation) : std::nullopt;
 }
 
-PageSummary SummarizePartialPage(const Page& page) {
-  const CellPosition position = GetPartialPosition(page);
-  return {.lsn = page.lsn,
-          .version = page.version,
-          .cell_count = static_cast<uint16_t>(GetCellCount(page)),
-          .used_bytes = static_cast<uint16_t>(GetUsedBytes(page)),
-          .position = position,
-          .cell = position.is_match ? GetCell(page, position.index) : std::string_view()};
-}
-
 }  // namespace
 
 CompactCell::CompactCell(const PageSummary& summary, std::string_view key) : summary_(summary), key_bytes_(key.size()) {
@@ -46,9 +36,6 @@ CompactCell::CompactCell(const PageSummary& summary, std::string_view key) : sum
   bytes_.resize(key.size() + summary.cell.size());
   std::ranges::copy(summary.cell, std::ranges::copy(key, bytes_.data()).out);
 }
-
-CompactCell::CompactCell(const Page& partial_page)
-    : CompactCell(SummarizePartialPage(partial_page), GetPartialKey(partial_page)) {}
 
 PageSummary CompactCell::GetSummary() const {
   PageSummary summary = summary_;

@@ -1,4 +1,4 @@
-// A partial page (protocol/partial_page.h) in about the size of its one cell.
+// The result of a cell read, to which the later records of the whole page are applied before it becomes a partial page.
 #pragma once
 
 #include <string_view>
@@ -12,9 +12,7 @@ namespace hexad {
 class CompactCell {
  public:
   CompactCell(const PageSummary& summary, std::string_view key);
-  explicit CompactCell(const Page& partial_page);
 
-  [[nodiscard]] std::string_view GetKey() const { return {bytes_.data(), key_bytes_}; }
   // True if BuildPage may be called.
   [[nodiscard]] bool IsValid() const { return IsValidSummary(GetSummary(), GetKey()); }
   void BuildPage(Page& page) const { BuildPartialPage(GetSummary(), GetKey(), page); }
@@ -26,6 +24,7 @@ class CompactCell {
   [[nodiscard]] bool ApplyRecord(const RedoRecord& record);
 
  private:
+  [[nodiscard]] std::string_view GetKey() const { return {bytes_.data(), key_bytes_}; }
   [[nodiscard]] PageSummary GetSummary() const;
   bool InsertCell(size_t index, std::string_view cell);
   bool SpliceCell(size_t index, size_t offset, size_t removed_bytes, std::string_view bytes);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <string>
 
 #include "runtime/injected_bug.h"
 #include "runtime/processor.h"
@@ -11,39 +10,97 @@
 namespace hexad {
 namespace {
 
-// A page with one key keeps that key's size plus 1 in Page::reserved, and the next two values in Page::checksum.
-size_t GetKeyIndex(const Page& page) { return page.checksum & 0xffff; }
-size_t GetHiddenCellCount(const Page& page) { return page.checksum >> 16; }
+// The payload has the header of a slotted page, and then for each key, in order, one of these, the key and its cell.
+// Page::checksum is the offset of their end.
+struct KeyEntry {
+  [[nodiscard]] size_t GetBytes() const { return sizeof(KeyEntry) + key_bytes + cell_bytes; }
+  [[nodiscard]] CellPosition GetPosition() const { return {index, cell_bytes != 0}; }
 
-// Starts the spanning cell of a page with two keys, which is in the first hidden slot. The keys follow, in order.
-struct KeyDirectory {
-  struct Entry {
-    uint16_t preceding_hidden_count = 0;
-    uint16_t key_bytes = 0;
+  // The page's LSN before the last insertion or removal of the key's cell.
+  Lsn previous_lsn;
+  // Of those insertions and removals, up to 2.
+  uint16_t change_count = 0;
+  uint16_t index = 0;
+  uint16_t key_bytes = 0;
+  // Zero if the key is absent.
+  uint16_t cell_bytes = 0;
+};
+static_assert(sizeof(KeyEntry) == kPartialKeyOverheadBytes);
+
+// A copy of an entry, and views of the page.
+struct KnownKey : KeyEntry {
+  KnownKey(const Page& page, size_t entry_offset)
+      : KeyEntry(LoadPayloadInteger<KeyEntry>(page, entry_offset)),
+        offset(entry_offset),
+        key(page.payload.data() + offset + sizeof(KeyEntry), key_bytes) {}
+
+  [[nodiscard]] std::string_view GetCell() const { return {key.end(), cell_bytes}; }
+  [[nodiscard]] size_t GetEndOffset() const { return offset + GetBytes(); }
+
+  size_t offset;
+  std::string_view key;
+};
+
+// Visits the keys from the one at `offset` on, and returns the first for which `predicate` holds.
+template <typename Predicate>
+std::optional<KnownKey> FindKnownKey(const Page& page, const Predicate& predicate, size_t offset = kSlotArrayOffset) {
+  while (offset < page.checksum) {
+    const KnownKey known(page, offset);
+    if (predicate(known)) return known;
+    offset = known.GetEndOffset();
+  }
+  return std::nullopt;
+}
+
+template <typename Visitor>
+void VisitKnownKeys(const Page& page, const Visitor& visit, size_t offset = kSlotArrayOffset) {
+  const auto visit_and_continue = [&](const KnownKey& known) {
+    visit(known);
+    return false;
   };
+  FindKnownKey(page, visit_and_continue, offset);
+}
 
-  // No keyed cell starts with these bytes.
-  uint16_t marker = 0xffff;
-  std::array<Entry, 2> entries;
-};
+std::optional<KnownKey> FindKnownCell(const Page& page, size_t index) {
+  return FindKnownKey(page, [index](const KnownKey& known) { return known.index == index && known.cell_bytes != 0; });
+}
 
-// A copy of what a page with one key has of that key.
-struct KnownKey {
-  explicit KnownKey(const Page& page)
-      : key(GetPartialKey(page)),
-        cell(GetPartialPosition(page).is_match ? GetCell(page, GetKeyIndex(page)) : ""),
-        preceding_hidden_count(GetPartialPosition(page).index) {}
+void StoreEntry(Page& page, size_t offset, const KeyEntry& entry) {
+  std::memcpy(page.payload.data() + offset, &entry, sizeof entry);
+}
 
-  [[nodiscard]] size_t CountCells() const { return cell.empty() ? 0 : 1; }
+void StoreTotals(Page& page, size_t cell_count, size_t used_bytes) {
+  const std::array fields = {static_cast<uint16_t>(cell_count),
+                             static_cast<uint16_t>(used_bytes - cell_count * kSlotBytes)};
+  std::memcpy(page.payload.data(), fields.data(), sizeof fields);
+}
 
-  std::string key;
-  // Empty if the key is absent.
-  std::string cell;
-  uint16_t preceding_hidden_count;
-};
+// Replaces `removed_bytes` of the payload at `offset` with `bytes`, and moves what follows.
+void SpliceBytes(Page& page, size_t offset, size_t removed_bytes, std::string_view bytes) {
+  char* const first = page.payload.data() + offset;
+  if (bytes.size() != removed_bytes) {
+    std::memmove(first + bytes.size(), first + removed_bytes, page.checksum - offset - removed_bytes);
+    page.checksum += bytes.size() - removed_bytes;
+  }
+  std::ranges::copy(bytes, first);
+}
 
-// The first slot that is not the key's.
-size_t GetHiddenSlotIndex(CellPosition position) { return position.is_match && position.index == 0 ? 1 : 0; }
+// Inserts `cell` for the absent key `known`, or with an empty `cell` removes that of a present one.
+void ChangePresence(Page& page, KnownKey known, std::string_view cell) {
+  const int count_change = cell.empty() ? -1 : 1;
+  StoreTotals(page, GetCellCount(page) + count_change,
+              GetUsedBytes(page) + count_change * kSlotBytes + cell.size() - known.cell_bytes);
+  SpliceBytes(page, known.GetEndOffset() - known.cell_bytes, known.cell_bytes, cell);
+  known.previous_lsn = page.lsn;
+  known.change_count = std::min(known.change_count + 1, 2);
+  known.cell_bytes = cell.size();
+  StoreEntry(page, known.offset, known);
+  const auto shift_index = [&](KnownKey later) {
+    later.index += count_change;
+    StoreEntry(page, later.offset, later);
+  };
+  VisitKnownKeys(page, shift_index, known.GetEndOffset());
+}
 
 // `page` is a well-formed slotted page. Returns nothing if the search meets a cell that has no key.
 std::optional<CellPosition> FindKey(const Page& page, std::string_view key) {
@@ -84,111 +141,99 @@ bool IsValidSummary(const PageSummary& summary, std::string_view key) {
       summary.position.is_match ? IsKeyedCell(summary.cell) && GetCellKey(summary.cell) == key : summary.cell.empty();
   return has_expected_cell && summary.cell_count > key_cell_count &&
          summary.position.index + key_cell_count <= summary.cell_count && summary.used_bytes <= kSlottedCapacityBytes &&
-         summary.cell_count * kSlotBytes + summary.cell.size() + key.size() <= summary.used_bytes;
+         summary.cell_count * kSlotBytes + summary.cell.size() <= summary.used_bytes &&
+         key_cell_count * kSlotBytes + summary.cell.size() + sizeof(KeyEntry) + key.size() <= summary.used_bytes;
 }
 
 void BuildPartialPage(const PageSummary& summary, std::string_view key, Page& page) {
-  const CellPosition position = summary.position;
+  const KeyEntry entry{.index = summary.position.index,
+                       .key_bytes = static_cast<uint16_t>(key.size()),
+                       .cell_bytes = static_cast<uint16_t>(summary.cell.size())};
   page.lsn = summary.lsn;
   page.version = summary.version;
-  page.reserved = key.size() + 1;
-  page.checksum = position.index | static_cast<uint32_t>(summary.cell_count - (position.is_match ? 1 : 0)) << 16;
-
+  page.reserved = kPartialPageMark;
+  page.checksum = kSlotArrayOffset + entry.GetBytes();
   std::fill_n(page.payload.begin(), kSlotArrayOffset, 0);
-  const size_t heap_bytes = summary.used_bytes - summary.cell_count * kSlotBytes;
-  InsertSlots(page, 0, summary.cell_count, heap_bytes);
-  // The rest of the hidden cell is never read, so it stays out of the processor's cache.
-  std::ranges::copy(key, AllocateCell(page, GetHiddenSlotIndex(position), heap_bytes - summary.cell.size()));
-  if (position.is_match) FillCell(page, position.index, summary.cell);
+  StoreTotals(page, summary.cell_count, summary.used_bytes);
+  StoreEntry(page, kSlotArrayOffset, entry);
+  std::ranges::copy(summary.cell, std::ranges::copy(key, page.payload.data() + kSlotArrayOffset + sizeof entry).out);
 }
 
 void PrefetchPartialPage(const PageSummary& summary, const Page& page) {
-  const char* const payload = page.payload.data();
-  const size_t slot_bytes = summary.cell_count * kSlotBytes;
-  PrefetchBytes<PrefetchLineToWrite>({reinterpret_cast<const char*>(&page), payload + kSlotArrayOffset + slot_bytes});
-  // The key's cell starts the heap, and the hidden cell follows it.
-  const char* const heap = payload + kPagePayloadBytes - (summary.used_bytes - slot_bytes);
-  PrefetchBytes<PrefetchLineToWrite>({heap, summary.cell.size() + 1});
+  PrefetchLineToWrite(&page);
   PrefetchBytes(summary.cell);
 }
 
-CellPosition GetPartialPosition(const Page& page) {
-  return {static_cast<uint16_t>(GetKeyIndex(page)), GetCellCount(page) > GetHiddenCellCount(page)};
-}
-
-std::string_view GetPartialKey(const Page& page) {
-  return GetCell(page, GetHiddenSlotIndex(GetPartialPosition(page))).substr(0, page.reserved - 1);
+std::string_view GetPartialCell(const Page& page, size_t index) {
+  const std::optional<KnownKey> known = FindKnownCell(page, index);
+  return known ? known->GetCell() : std::string_view();
 }
 
 absl::InlinedVector<PartialKey, 2> ListPartialKeys(const Page& page) {
-  if (IsOneKeyPage(page)) return {{GetPartialKey(page), GetPartialPosition(page)}};
-  size_t directory_index = 0;
-  while (IsKeyedCell(GetCell(page, directory_index))) ++directory_index;
-  const std::string_view cell = GetCell(page, directory_index);
-  KeyDirectory directory;
-  std::memcpy(&directory, cell.data(), sizeof directory);
   absl::InlinedVector<PartialKey, 2> keys;
-  size_t key_offset = sizeof directory;
-  size_t present_count = 0;
-  for (const KeyDirectory::Entry& entry : directory.entries) {
-    const std::string_view key = cell.substr(key_offset, entry.key_bytes);
-    const auto index = static_cast<uint16_t>(entry.preceding_hidden_count + present_count);
-    const bool is_match =
-        index < GetCellCount(page) && IsKeyedCell(GetCell(page, index)) && GetCellKey(GetCell(page, index)) == key;
-    keys.push_back({key, {index, is_match}});
-    key_offset += entry.key_bytes;
-    present_count += is_match ? 1 : 0;
-  }
+  VisitKnownKeys(page, [&](const KnownKey& known) { keys.push_back({known.key, known.GetPosition()}); });
   return keys;
 }
 
 std::optional<CellPosition> FindPartialKey(const Page& page, std::string_view key) {
-  if (IsOneKeyPage(page)) return GetPartialKey(page) == key ? std::optional(GetPartialPosition(page)) : std::nullopt;
-  for (const PartialKey& known : ListPartialKeys(page)) {
-    if (known.key == key) return known.position;
-  }
-  return std::nullopt;
+  const std::optional<KnownKey> known = FindKnownKey(page, [key](const KnownKey& other) { return other.key == key; });
+  return known ? std::optional(known->GetPosition()) : std::nullopt;
+}
+
+bool InsertPartialCell(Page& page, size_t index, std::string_view cell) {
+  if (!IsKeyedCell(cell) || GetUsedBytes(page) + kSlotBytes + cell.size() > kSlottedCapacityBytes) return false;
+  const std::optional<KnownKey> known =
+      FindKnownKey(page, [key = GetCellKey(cell)](const KnownKey& other) { return other.key == key; });
+  if (!known || known->index != index || known->cell_bytes != 0) return false;
+  ChangePresence(page, *known, cell);
+  return true;
+}
+
+bool RemovePartialCell(Page& page, size_t index) {
+  const std::optional<KnownKey> known = FindKnownCell(page, index);
+  if (known) ChangePresence(page, *known, {});
+  return known.has_value();
+}
+
+bool SplicePartialCell(Page& page, size_t index, size_t offset, size_t removed_bytes, std::string_view bytes) {
+  std::optional<KnownKey> known = FindKnownCell(page, index);
+  if (!known || offset + removed_bytes > known->cell_bytes) return false;
+  const size_t used_bytes = GetUsedBytes(page) + bytes.size() - removed_bytes;
+  const size_t cell_bytes = known->cell_bytes + bytes.size() - removed_bytes;
+  if (used_bytes > kSlottedCapacityBytes || cell_bytes == 0) return false;
+  SpliceBytes(page, known->GetEndOffset() - known->cell_bytes + offset, removed_bytes, bytes);
+  known->cell_bytes = cell_bytes;
+  StoreEntry(page, known->offset, *known);
+  StoreTotals(page, GetCellCount(page), used_bytes);
+  return true;
 }
 
 bool AddPartialKey(const Page& other, Page& partial) {
-  if (!IsOneKeyPage(other) || !IsOneKeyPage(partial)) return false;
-  // Only the cell of the key of `partial` differs between the two, so this is 1 if `other` has that.
-  const size_t known_cell_count = GetCellCount(other) - GetHiddenCellCount(partial);
-  std::array<KnownKey, 2> keys = {KnownKey(partial), KnownKey(other)};
-  if (known_cell_count > 1 || keys[0].key == keys[1].key) return false;
-  const size_t hidden_count = GetHiddenCellCount(partial) - keys[1].CountCells();
-  const size_t cell_count = GetCellCount(partial);
-  const size_t heap_bytes = GetUsedBytes(partial) - cell_count * kSlotBytes;
-  if (keys[0].key < keys[1].key) {
-    keys[1].preceding_hidden_count -= known_cell_count;
-  } else {
-    keys[0].preceding_hidden_count -= keys[1].CountCells();
-    std::swap(keys[0], keys[1]);
-  }
-  const auto& [lower, upper] = keys;
-  const size_t known_bytes = lower.cell.size() + upper.cell.size();
-  if (hidden_count == 0 || lower.preceding_hidden_count > upper.preceding_hidden_count ||
-      upper.preceding_hidden_count > hidden_count ||
-      known_bytes + sizeof(KeyDirectory) + lower.key.size() + upper.key.size() > heap_bytes) {
+  KnownKey added(other, kSlotArrayOffset);
+  if (added.GetEndOffset() != other.checksum || other.lsn > partial.lsn) return false;
+  if (FindPartialKey(partial, added.key)) return true;
+  // Only known keys have changed since `other`, so their insertions and removals are all that has shifted the index.
+  size_t cell_count = GetCellCount(other);
+  size_t known_cell_count = added.cell_bytes != 0 ? 1 : 0;
+  size_t offset = kSlotArrayOffset;
+  bool is_index_certain = true;
+  VisitKnownKeys(partial, [&](const KnownKey& known) {
+    const bool has_changed = known.change_count > 0 && other.lsn <= known.previous_lsn;
+    const int count_change = !has_changed ? 0 : known.cell_bytes != 0 ? 1 : -1;
+    is_index_certain &= !has_changed || known.change_count == 1;
+    cell_count += count_change;
+    known_cell_count += known.cell_bytes != 0 ? 1 : 0;
+    if (known.key > added.key) return;
+    added.index += count_change;
+    offset = known.GetEndOffset();
+  });
+  const size_t entry_bytes = partial.checksum - kSlotArrayOffset + added.GetBytes();
+  if (!is_index_certain || cell_count != GetCellCount(partial) ||
+      entry_bytes + known_cell_count * kSlotBytes > GetUsedBytes(partial)) {
     return false;
   }
-
-  partial.reserved = kTwoKeyMark;
-  partial.checksum = static_cast<uint32_t>(hidden_count) << 16;
-  std::fill_n(partial.payload.begin(), kSlotArrayOffset, 0);
-  InsertSlots(partial, 0, cell_count, heap_bytes);
-  KeyDirectory directory;
-  size_t directory_index = 0;
-  for (size_t rank = 0; rank < keys.size(); ++rank) {
-    const KnownKey& known = keys[rank];
-    directory.entries[rank] = {known.preceding_hidden_count, static_cast<uint16_t>(known.key.size())};
-    if (known.cell.empty()) continue;
-    FillCell(partial, known.preceding_hidden_count + rank * lower.CountCells(), known.cell);
-    directory_index += known.preceding_hidden_count == 0 ? 1 : 0;
-  }
-  char* const output = AllocateCell(partial, directory_index, heap_bytes - known_bytes);
-  std::memcpy(output, &directory, sizeof directory);
-  std::ranges::copy(upper.key, std::ranges::copy(lower.key, output + sizeof directory).out);
+  SpliceBytes(partial, offset, 0, {other.payload.data() + added.offset, added.GetBytes()});
+  StoreEntry(partial, offset, added);
   return true;
 }
 

@@ -5,7 +5,7 @@
 
 #include "protocol/operation_reader.h"
 #include "protocol/operation_writer.h"
-#include "protocol/slotted_page.h"
+#include "protocol/partial_page.h"
 #include "runtime/check.h"
 #include "runtime/flatten.h"
 
@@ -24,7 +24,7 @@ void AppendOperations(std::string& operations, const Add& add) {
 // In the functions below, `undo` is null, or else receives the operation's inverse at its end.
 
 bool ApplyWrite(Page& page, size_t offset, std::string_view bytes, OperationWriter* undo) {
-  if (offset + bytes.size() > kPagePayloadBytes) return false;
+  if (offset + bytes.size() > kPagePayloadBytes || IsPartialPage(page)) return false;
   char* const target = page.payload.data() + offset;
   if (undo != nullptr) undo->AddWriteBytes(offset, {target, bytes.size()});
   if (!bytes.empty()) std::memmove(target, bytes.data(), bytes.size());
@@ -35,8 +35,15 @@ bool ApplyInsert(Page& page, size_t index, size_t count, OperationReader& reader
   OperationReader cells = reader;
   size_t total_cell_bytes = 0;
   for (size_t cell = 0; cell < count && reader.IsValid(); ++cell) total_cell_bytes += reader.ReadString().size();
-  if (!reader.IsValid() || !InsertSlots(page, index, count, total_cell_bytes)) return false;
-  for (size_t cell = 0; cell < count; ++cell) FillCell(page, index + cell, cells.ReadString());
+  if (!reader.IsValid()) return false;
+  if (IsPartialPage(page)) [[unlikely]] {
+    for (size_t cell = 0; cell < count; ++cell) {
+      if (!InsertPartialCell(page, index + cell, cells.ReadString())) return false;
+    }
+  } else {
+    if (!InsertSlots(page, index, count, total_cell_bytes)) return false;
+    for (size_t cell = 0; cell < count; ++cell) FillCell(page, index + cell, cells.ReadString());
+  }
   if (undo != nullptr) undo->AddRemoveCells(index, count);
   return true;
 }
@@ -47,7 +54,9 @@ bool ApplyRemove(Page& page, size_t index, size_t count, OperationWriter* undo) 
     undo->BeginInsertCells(index, count);
     for (size_t cell = 0; cell < count; ++cell) undo->AddCell(GetCell(page, index + cell));
   }
-  return RemoveCells(page, index, count);
+  if (!IsPartialPage(page)) return RemoveCells(page, index, count);
+  while (count > 0 && RemovePartialCell(page, index)) --count;
+  return count == 0;
 }
 
 bool ApplySplice(Page& page, size_t index, size_t offset, size_t removed_bytes, std::string_view bytes,
@@ -59,7 +68,8 @@ bool ApplySplice(Page& page, size_t index, size_t offset, size_t removed_bytes, 
     }
     undo->AddSpliceCell(index, offset, bytes.size(), GetCell(page, index).substr(offset, removed_bytes));
   }
-  return SpliceCell(page, index, offset, removed_bytes, bytes);
+  return IsPartialPage(page) ? SplicePartialCell(page, index, offset, removed_bytes, bytes)
+                             : SpliceCell(page, index, offset, removed_bytes, bytes);
 }
 
 bool ApplyNextOperation(OperationReader& reader, Page& page, OperationWriter* undo) {
@@ -129,6 +139,7 @@ size_t SkipNextOperation(OperationReader& reader) {
 
 bool ApplyToPayload(std::string_view operations, Page& page, OperationWriter* undo) {
   if (InitializesPage(operations)) {
+    if (IsPartialPage(page)) return false;
     page.payload.fill(0);
     operations.remove_prefix(1);
   }

@@ -33,11 +33,22 @@ Integer LoadPayloadInteger(const Page& page, size_t offset) {
   return value;
 }
 
-// The accessors assume a well-formed slotted page.
+// In Page::reserved.
+inline constexpr uint16_t kPartialPageMark = 0xffff;
+
+inline bool IsPartialPage(const Page& page) { return page.reserved == kPartialPageMark; }
+
+// The accessors assume a well-formed slotted page, or a partial one (protocol/partial_page.h).
 
 inline size_t GetCellCount(const Page& page) { return LoadPayloadInteger<uint16_t>(page, 0); }
 
+// Empty if the cell is hidden.
+[[gnu::pure]] std::string_view GetPartialCell(const Page& page, size_t index);
+
 inline std::string_view GetCell(const Page& page, size_t index) {
+  if (IsPartialPage(page)) [[unlikely]] {
+    return GetPartialCell(page, index);
+  }
   const auto slot = LoadPayloadInteger<uint32_t>(page, kSlotArrayOffset + index * kSlotBytes);
   return {page.payload.data() + (slot & 0xffff), slot >> 16};
 }

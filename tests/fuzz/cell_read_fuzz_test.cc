@@ -29,11 +29,10 @@ std::unique_ptr<Page> CreateSamplePage() {
 std::unique_ptr<Page> CheckPartialPage(const PageSummary& summary, std::string_view key) {
   auto page = std::make_unique_for_overwrite<Page>();
   BuildPartialPage(summary, key, *page);
-  EXPECT_TRUE(IsWellFormedSlottedPage(*page));
+  EXPECT_LE(GetPartialPageBytes(*page), kPageBytes);
   EXPECT_EQ(GetCellCount(*page), summary.cell_count);
   EXPECT_EQ(GetUsedBytes(*page), summary.used_bytes);
-  EXPECT_EQ(GetPartialKey(*page), key);
-  EXPECT_EQ(GetPartialPosition(*page), summary.position);
+  EXPECT_EQ(FindPartialKey(*page, key), summary.position);
   EXPECT_TRUE(!summary.position.is_match || GetCell(*page, summary.position.index) == summary.cell);
   return page;
 }

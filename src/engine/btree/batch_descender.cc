@@ -158,11 +158,11 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
   if (!latch_version || frame.GetPageId() != descent.page_id) [[unlikely]] {
     return false;
   }
-  const Page& node = *frame.page;
-  if (IsPartialPage(node)) [[unlikely]] {
+  if (frame.is_partial) [[unlikely]] {
     EnterPartialLeaf(pool, loop, frame, descent);
     return false;
   }
+  const Page& node = *frame.page;
   search.structure_version = frame.structure_version.load(std::memory_order_relaxed);
   search.cell_count = GetCellCount(node);
   search.level = GetLevel(node);
@@ -192,12 +192,13 @@ bool BatchDescender::EnterNode(BufferPool& pool, LoopIndex loop, Search& search)
 [[gnu::noinline]] void BatchDescender::EnterPartialLeaf(BufferPool& pool, LoopIndex loop, Frame& frame,
                                                         Descent& descent) {
   const SharedLatch leaf = pool.TryLatchShared(frame, descent.page_id, loop);
-  if (!leaf || !IsPartialPage(leaf.GetPage())) return;
+  if (!leaf) return;
   if (!descent.IsParentUnchanged()) {
     descent.state = State::kFinished;
   } else if (const std::optional<CellPosition> position = FindPartialKey(leaf.GetPage(), descent.key)) {
     descent.hint.SetLeaf(leaf, *position);
-    FinishDescent(descent, leaf.GetPage());
+    descent.state = State::kFinished;
+    descent.cell = leaf.GetPage().payload.data();
   } else {
     descent.state = State::kMissing;
   }

@@ -96,7 +96,7 @@ bool SnapshotReader::ReadEntry(PageId root, std::string_view key, Lsn snapshot, 
       leaf.latch && IsPartialPage(leaf.page) ? leaf.latch.GetFrame().GetPageId() : kReservedPage;
   leaf.latch.Release();
   // No write follows on a replica, so the frame has served its purpose.
-  if (partial_page_id != kReservedPage) pool_.DiscardReplicaCell(partial_page_id);
+  if (partial_page_id != kReservedPage) pool_.DiscardReplicaCell(partial_page_id, context_.loop);
   if (entry.is_overflow) ExpandReference(snapshot, value);
   return position.is_match;
 }

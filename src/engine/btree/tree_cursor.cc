@@ -53,7 +53,7 @@ void TreeCursor::PrepareLaterLeaves() {
   if (index < leaves_.size()) pool.GetFrames().GetTable().PrefetchFrame(leaves_[index]);
   if (index + 1 < leaves_.size()) pool.GetFrames().GetTable().PrefetchBucket(leaves_[index + 1]);
   if (next_leaf_index_ == leaves_.size()) return;
-  if (const Frame* const frame = pool.FindFrame(leaves_[next_leaf_index_])) {
+  if (const Frame* const frame = pool.FindFrame(leaves_[next_leaf_index_]); frame != nullptr && !frame->is_partial) {
     prefetch_begin_ = reinterpret_cast<const char*>(frame->page);
     prefetch_end_ = prefetch_begin_ + sizeof(Page);
   }

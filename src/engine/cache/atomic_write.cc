@@ -120,14 +120,11 @@ void AtomicWrite::LatchNewPages() {
     throw AttemptFailure{.required_page_count = new_pages_.size()};
   }
   AttemptFailure failure;
-  for (NewPage& page : new_pages_) {
-    if (!TryLatchNewPage(page)) failure.loading_pages.push_back(page.page_id);
-  }
-  if (!failure.loading_pages.empty()) throw failure;
+  for (NewPage& page : new_pages_) LatchNewPage(page, failure);
+  if (!failure.loading_pages.empty() || !failure.missing_pages.empty()) throw failure;
 }
 
-// The former contents are not needed, so a partial frame will do.
-bool AtomicWrite::TryLatchNewPage(NewPage& page) {
+void AtomicWrite::LatchNewPage(NewPage& page, AttemptFailure& failure) {
   Frame* frame = nullptr;
   for (SpinWait spin_wait;; WaitForLatch(spin_wait)) {
     page.has_reserved_frame = pool_.TryInsertFrame(*reserve_.frames.back(), page.page_id);
@@ -138,17 +135,20 @@ bool AtomicWrite::TryLatchNewPage(NewPage& page) {
     }
     frame = pool_.FindFrame(page.page_id);
     if (frame == nullptr) continue;
-    if (frame->is_loading) return false;
-    if (!pool_.TryLatchExclusive(*frame, page.page_id)) continue;
-    // An upgrade begins only under the latch, and would overwrite the new page.
-    if (frame->load == nullptr) break;
-    frame->UnlatchExclusive();
-    return false;
+    if (frame->is_loading) return failure.loading_pages.push_back(page.page_id);
+    if (frame->is_partial) {
+      // The former contents are not needed, unless the attempt is abandoned while they are not durable.
+      if (!pool_.GetFrames().GetPartialFrames().TryEvictFrame(*frame, loop_)) {
+        return failure.missing_pages.push_back(page.page_id);
+      }
+      RecordProbe("engine.partial_frame_reused");
+    } else if (pool_.TryLatchExclusive(*frame, page.page_id)) {
+      break;
+    }
   }
   AdoptLatch(*frame);
   frame->RaiseUsage(Frame::kLeafUsage);
   record_frames_[page.record_index] = frame;
-  return true;
 }
 
 void AtomicWrite::UpdateBitmaps() {
@@ -223,7 +223,7 @@ void AtomicWrite::ApplyRecords(std::string_view operations, Lsn first_lsn, Lsn l
     pool_.ApplyRecord(*record_frames_[index], record, last_lsn, loop_);
     record_frames_[index]->UnlatchExclusive();
   }
-  pool_.FinishCommit(last_lsn, loop_);
+  pool_.GetFrames().GetPartialFrames().FinishCommit(loop_);
 }
 
 void AtomicWrite::Clear() {

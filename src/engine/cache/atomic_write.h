@@ -84,8 +84,8 @@ class AtomicWrite {
   };
 
   void LatchNewPages();
-  // Returns false if the page is being read.
-  bool TryLatchNewPage(NewPage& page);
+  // Adds the page to `failure` instead, if it is being read or has a partial frame that must stay.
+  void LatchNewPage(NewPage& page, AttemptFailure& failure);
   void UpdateBitmaps();
   void UpdateBitmap(PageGroup group, std::span<const std::pair<PageId, bool>> changes);
   void DiscardFreedPages();

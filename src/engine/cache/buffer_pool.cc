@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/cleanup/cleanup.h"
 #include "engine/cache/frame_observer.h"
 #include "engine/cache/interruptible_wait.h"
 #include "engine/error.h"
@@ -19,7 +18,7 @@ namespace {
 constexpr size_t kUndoShareDivisor = 16;
 constexpr size_t kMinFrameCount = 32;
 constexpr size_t kMaxPrefetchCount = 65536;
-constexpr size_t kCompactPrefetchDivisor = 8;
+constexpr int64_t kCellLoadCountStep = 32;
 // The admission policy remembers one miss for this many frames.
 constexpr size_t kFramesPerRememberedMiss = 4;
 // Waits for a latch or a frame poll with these periods.
@@ -34,17 +33,6 @@ constexpr int kMinReadTimeoutDivisor = 8;
 
 size_t CountFrames(size_t cache_bytes) {
   return std::max(kMinFrameCount, (cache_bytes - cache_bytes / kUndoShareDivisor) / (sizeof(Page) + sizeof(Frame)));
-}
-
-// The share of a frame that a requested cell is expected to take. Keys in flight that share a leaf need the whole page,
-// so admitting more of them raises `upgrade_share` further. From twice kMaxStableShare on, each therefore takes a
-// frame.
-double EstimateFramesPerCell(double whole_page_share, double upgrade_share) {
-  constexpr double kMaxStableShare = 0.06;
-  // A whole page also stays while its commit is not durable.
-  constexpr double kHoldingFactor = 1.5;
-  return std::min(1., std::max({1. / CompactFrames::kCountPerFrame, kHoldingFactor * whole_page_share,
-                                upgrade_share / kMaxStableShare - 1}));
 }
 
 [[noreturn]] void ThrowReadError(const absl::Status& status, PageId page_id, const CallContext& context) {
@@ -85,10 +73,10 @@ BufferPool::BufferPool(Environment& environment, volume::Volume& volume, const E
       frames_(environment, CountFrames(options.cache_bytes), snapshots, loops),
       read_ahead_count_(std::min<size_t>(options.read_ahead_page_count, frames_.GetFrameCount() / 32)),
       max_prefetch_count_(std::min(kMaxPrefetchCount, frames_.GetFrameCount() / 2)),
-      min_compact_prefetch_count_(max_prefetch_count_ / kCompactPrefetchDivisor),
       undo_log_(snapshots, loops, options.cache_bytes / kUndoShareDivisor),
       miss_filter_(frames_.GetFrameCount() / kFramesPerRememberedMiss),
-      prefetch_count_(std::clamp<int64_t>(static_cast<int64_t>(max_prefetch_count_) / 512, 1, 32)) {}
+      prefetch_count_(std::clamp<int64_t>(static_cast<int64_t>(max_prefetch_count_) / 512, 1, 32)),
+      cell_load_count_(kCellLoadCountStep) {}
 
 bool BufferPool::TryLatchExclusive(Frame& frame, PageId page_id) {
   if (!frame.TryLatchExclusive(frames_.GetReaderSlots())) return false;
@@ -104,27 +92,21 @@ SharedLatch BufferPool::LatchShared(PageId page_id, const CallContext& context, 
       LoadPage(page_id, context, access);
       continue;
     }
-    if (SharedLatch latch = TryLatchShared(*frame, page_id, context.loop, access); latch && !frame->is_partial) {
-      return latch;
-    }
+    if (SharedLatch latch = TryLatchShared(*frame, page_id, context.loop, access)) return latch;
     backoff.Wait();
   }
 }
 
 void BufferPool::LoadPage(PageId page_id, const CallContext& context, Access access) {
-  DiscardReplicaCell(page_id);
-  const Frame* const cached_frame = FindFrame(page_id);
-  if (cached_frame == nullptr) {
+  if (NeedsPageLoad(page_id, context.loop)) {
     Frame& frame = AllocateFrame(context);
-    if (BeginLoad(frame, page_id, context.loop, access)) {
+    if (PageLoad* const load = BeginLoad(frame, page_id, context.loop, access)) {
+      const bool is_upgrade = load->whole_frame != nullptr;
       const absl::Status status = ReadLatestPage(page_id, *frame.page, context);
-      if (FinishLoad(frame, status.ok(), absl::IsDeadlineExceeded(status)) && !status.ok())
+      if (FinishPageLoad(*load, status.ok(), absl::IsDeadlineExceeded(status)) && !status.ok())
         ThrowReadError(status, page_id, context);
-      return;
+      if (!is_upgrade) return;
     }
-  } else if (cached_frame->is_partial && snapshots_.IsWriter()) {
-    const absl::Status status = UpgradeFrame(page_id, context);
-    if (!status.ok()) ThrowReadError(status, page_id, context);
   }
   WaitForLoads({&page_id, 1}, context);
 }
@@ -141,87 +123,54 @@ absl::Status BufferPool::ReadLatestPage(PageId page_id, Page& page, const CallCo
 }
 
 void BufferPool::WaitForLoads(std::span<const PageId> page_ids, const CallContext& context) {
-  absl::Cleanup discard_cells = [&] {
-    for (const PageId page_id : page_ids) frames_.GetCompactFrames().DiscardCell(page_id, context.loop);
-  };
-  if (WaitForReads(page_ids, context)) ExpandCells(page_ids, context);
-  std::move(discard_cells).Cancel();
-}
-
-bool BufferPool::WaitForReads(std::span<const PageId> page_ids, const CallContext& context) {
   const auto waiter = std::make_shared<LoadWaiter>();
-  bool has_compact_frame = false;
   for (const PageId page_id : page_ids) {
-    UpdateLoad(page_id, [&](PageLoad& load) {
-      has_compact_frame = has_compact_frame || CompactFrames::IsCompact(*FindFrame(page_id));
-      if (load.cell) return;
+    UpdateLoads(page_id, [&](PageLoad& load) {
       ++waiter->pending_count;
-      (load.needs_upgrade ? load.upgrade_waiters : load.waiters).push_back(waiter);
+      load.waiters.push_back(waiter);
     });
   }
-  if (--waiter->pending_count == 0) return has_compact_frame;
+  if (--waiter->pending_count == 0) return;
   const TimePoint start_time = GetTime();
   if (!WaitUnlessInterrupted(waiter->finished, context, context.deadline)) ThrowIfCancelled(context);
   if (waiter->has_timed_out) ThrowReadTimeout();
   states_[context.loop].load_wait_count.Add(1);
   states_[context.loop].load_wait_us.Add((GetTime() - start_time) / 1us);
-  return has_compact_frame;
 }
 
 void BufferPool::PrefetchPage(PageId page_id, LoopIndex loop, Access access) {
-  const Frame* const frame = FindFrameToUpgrade(page_id, std::nullopt, loop);
-  if (frame == nullptr) return StartPrefetch(page_id, std::nullopt, loop, access);
-  if (frame->is_partial) StartUpgrade(page_id, loop);
+  if (NeedsPageLoad(page_id, loop)) StartPageLoad(page_id, loop, access);
 }
 
-void BufferPool::StartRequestedUpgrade(PageId page_id, std::unique_ptr<OwnedCellQuery> query,
-                                       const LoadWaiters& waiters, LoopIndex loop) {
-  RecordProbe("engine.upgrade_follows_cell");
-  if (const Frame* const frame = FindFrameToUpgrade(page_id, std::nullopt, loop); frame == nullptr) {
-    StartPrefetch(page_id, std::nullopt, loop, Access::kNormal);
-  } else if (frame->is_partial) {
-    StartUpgrade(page_id, loop, std::move(query));
-  }
-  bool has_started = false;
-  UpdateLoad(page_id, [&](PageLoad& load) {
-    has_started = !load.cell;
-    if (has_started) load.waiters.insert(load.waiters.end(), waiters.begin(), waiters.end());
-  });
-  if (!has_started) NotifyWaiters(waiters);
+bool BufferPool::NeedsPageLoad(PageId page_id, LoopIndex loop) {
+  if (const Frame* const frame = FindFrame(page_id); frame == nullptr || !frame->is_partial) return frame == nullptr;
+  DiscardReplicaCell(page_id, loop);
+  const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
+  const Frame* const frame = FindFrame(page_id);
+  return frame == nullptr || AcceptsLoad(*frame, std::nullopt);
 }
 
-void BufferPool::StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access) {
-  if (query) {
-    if (!ShouldReadCell(page_id)) query = std::nullopt;
-    RecordCellRequest(loop, query ? CellOutcome::kCell : CellOutcome::kWholePage);
-  }
-  if (query && TryStartCompactLoad(page_id, *query, loop)) return;
+void BufferPool::StartPageLoad(PageId page_id, LoopIndex loop, Access access) {
   if (prefetch_count_.GetValue() >= max_prefetch_count_) return;
   Frame* const frame = frames_.TryAllocateFrame(loop);
-  if (frame != nullptr && BeginLoad(*frame, page_id, loop, access, query)) StartBatchedLoad(*frame, query, loop);
-}
-
-void BufferPool::StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop) {
-  const PageId page_id = frame.GetPageId();
-  if (query) states_[loop].cell_read_count.Add(1);
+  PageLoad* const load = frame == nullptr ? nullptr : BeginLoad(*frame, page_id, loop, access);
+  if (load == nullptr) return;
   prefetch_count_.Add(loop, 1);
   // If the read fails, whoever needs the page repeats it and reports its error.
-  volume_.StartRead(page_id, query, snapshots_.GetLoadLsn(), *frame.page, [this, &frame](bool is_valid) {
-    prefetch_count_.Add(frame.load.load()->loop, -1);
-    FinishLoad(frame, is_valid);
+  volume_.StartRead(page_id, std::nullopt, snapshots_.GetLoadLsn(), *frame->page, [this, load](bool is_valid) {
+    prefetch_count_.Add(load->loop, -1);
+    FinishPageLoad(*load, is_valid);
   });
 }
 
 void BufferPool::ReserveLoads(LoadCount count, const CallContext& context,
                               std::optional<LoadThrottle::Reservation>& result, LoadThrottle::Priority priority) {
   const TimePoint start_time = GetTime();
-  // Only the writer has compact frames.
-  const LoopState& state = states_[context.loop];
-  const double frames_per_cell =
-      snapshots_.IsWriter() ? EstimateFramesPerCell(state.whole_page_share, state.upgrade_share) : 1;
-  count.cell_count =
-      static_cast<size_t>(static_cast<double>(count.cell_count * CompactFrames::kCountPerFrame) * frames_per_cell);
-  result.emplace(throttle_, count, priority, context.deadline);
+  const FrameDemand& cell_demand = states_[context.loop].cell_demand;
+  const auto cell_count = static_cast<double>(count.cell_count);
+  const FrameDemand demand{static_cast<double>(count.page_count) + cell_count * cell_demand.whole_count,
+                           cell_count * cell_demand.partial_count};
+  result.emplace(throttle_, demand, priority, context.deadline);
   states_[context.loop].admission_wait_us.Add((GetTime() - start_time) / 1us);
 }
 
@@ -239,10 +188,9 @@ void BufferPool::ReadStoredVersion(PageId page_id, Lsn snapshot, const CallConte
   const absl::Status status = ReadStoredPage(page_id, snapshot, result, context);
   if (!status.ok()) ThrowReadError(status, page_id, context);
   if (!IsBugInjected("snapshot_reply_cached") || !snapshots_.IsWriter() || FindFrame(page_id) != nullptr) return;
-  if (Frame& frame = AllocateFrame(context); BeginLoad(frame, page_id, context.loop, Access::kNormal)) {
-    *frame.page = result;
-    FinishLoad(frame, true);
-  }
+  Frame& frame = AllocateFrame(context);
+  *frame.page = result;
+  if (PageLoad* const load = BeginLoad(frame, page_id, context.loop, Access::kNormal)) FinishPageLoad(*load, true);
 }
 
 bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
@@ -253,21 +201,12 @@ bool BufferPool::TryInsertFrame(Frame& frame, PageId page_id) {
 }
 
 void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop) {
-  // Only a free page is initialized while it is partial.
-  if (frame.is_partial && InitializesPage(record.operations)) {
-    RecordProbe("engine.partial_frame_reused");
-    ClearPartialMark(*frame.page);
-    frame.is_partial = false;
-  }
-  if (frame.awaits_change.load(std::memory_order_relaxed)) {
-    frame.awaits_change.store(false, std::memory_order_relaxed);
-    frame.usage.store(Frame::kLeafUsage, std::memory_order_relaxed);
-  }
-  const bool is_first_change = frame.commit_lsn.load(std::memory_order_relaxed) == Lsn();
   frame.commit_lsn.store(commit_lsn, std::memory_order_release);
-  if (is_first_change && IsOneKeyPage(*frame.page)) {
-    frame.usage.store(0, std::memory_order_relaxed);
-    states_[loop].committed_partial_frames.push_back(&frame);
+  if (frame.is_partial) {
+    frames_.GetPartialFrames().PrepareChange(frame, record.operations.size(), loop);
+  } else if (frame.awaited_change_count.load(std::memory_order_relaxed) != 0) {
+    frame.awaited_change_count.store(0, std::memory_order_relaxed);
+    frame.usage.store(Frame::kLeafUsage, std::memory_order_relaxed);
   }
   if (InitializesPage(record.operations)) {
     // Snapshots that still see the page's previous use read it from the volume.
@@ -286,13 +225,6 @@ void BufferPool::ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_
   if (frame.is_partial) ObserveFrame(volume_, FrameEvent::kPartialFrameChanged, record.page, *frame.page);
 }
 
-void BufferPool::FinishCommit(Lsn commit_lsn, LoopIndex loop) {
-  std::vector<Frame*>& frames = states_[loop].committed_partial_frames;
-  if (frames.empty()) return;
-  frames_.AddCommittedPartialFrames(frames, commit_lsn, loop);
-  frames.clear();
-}
-
 void BufferPool::ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop) {
   // The cost of a record is its cache misses, so the table, the frame and the page are prefetched in stages.
   constexpr size_t kStageDistance = 4;
@@ -309,6 +241,8 @@ void BufferPool::DiscardAllPages() {
   // The cost of a frame is the cache miss of its bucket.
   constexpr size_t kPrefetchDistance = 16;
   constexpr size_t kFramesPerYield = 8192;
+  // These come first, since a load can move from one to a whole frame.
+  for (Frame& frame : frames_.GetPartialFrames().GetInitializedFrames()) DiscardPage(frame);
   // A later frame gets its first page after the caller has advanced the load position.
   const size_t frame_count = frames_.GetInitializedFrameCount();
   for (size_t index = 0; index < frame_count; ++index) {
@@ -316,16 +250,16 @@ void BufferPool::DiscardAllPages() {
     if (index + kPrefetchDistance < frame_count) {
       frames_.GetTable().PrefetchBucketToWrite(frames_.GetFrame(index + kPrefetchDistance).GetPageId());
     }
-    Frame& frame = frames_.GetFrame(index);
-    for (FiberBackoff backoff;; backoff.Wait()) {
-      const PageId page_id = frame.GetPageId();
-      if (page_id == kReservedPage) break;
-      if (TryLatchExclusive(frame, page_id)) {
-        frames_.FreeFrame(frame);
-        break;
-      }
-      if (UpdateLoad(page_id, [](PageLoad& load) { load.is_stale = true; })) break;
-    }
+    DiscardPage(frames_.GetFrame(index));
+  }
+}
+
+void BufferPool::DiscardPage(Frame& frame) {
+  for (FiberBackoff backoff;; backoff.Wait()) {
+    const PageId page_id = frame.GetPageId();
+    if (page_id == kReservedPage) return;
+    if (TryLatchExclusive(frame, page_id)) return frames_.FreeFrame(frame);
+    if (UpdateLoads(page_id, [](PageLoad& load) { load.is_stale = true; })) return;
   }
 }
 
@@ -353,6 +287,8 @@ void BufferPool::CollectMetrics(MetricSink& sink) {
                   static_cast<double>(old_versions_.GetAddedCount()));
   sink.AddGauge("hexad_engine_cache_bytes", "Memory that the page cache has touched.",
                 static_cast<double>(frames_.GetInitializedFrameCount() * sizeof(Page)));
+  sink.AddGauge("hexad_engine_partial_frame_bytes", "Memory beside the page cache that single cells have touched.",
+                static_cast<double>(frames_.GetPartialFrames().GetAllocatedBytes()));
   sink.AddGauge("hexad_engine_undo_bytes", "Memory that holds before-images.",
                 static_cast<double>(undo_log_.GetAllocatedBytes()));
 }
@@ -369,33 +305,44 @@ Frame& BufferPool::AllocateFrame(const CallContext& context) {
 }
 
 // The caller takes the read's position afterwards. So a replica's record for this page is either at or below the
-// position, or finds the load and is queued in it. On the writer no commit changes a loading page.
-bool BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
-                           const std::optional<CellQuery>& query) {
-  auto load = std::make_unique<PageLoad>(loop, access, HashQueryKey(query), query && query->may_insert);
+// position, or finds the load and is queued in it. On the writer, commits change only the known keys of a partial frame
+// during a load, and the load keeps that frame in the cache.
+PageLoad* BufferPool::BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
+                                const std::optional<CellQuery>& query) {
+  auto load = std::make_unique<PageLoad>(page_id, loop, HashQueryKey(query), access, !snapshots_.IsWriter(),
+                                         query && query->may_insert);
   const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
-  if (FindFrame(page_id) != nullptr) {
-    frames_.FreeFrame(frame);
-    return false;
+  Frame* const cached_frame = FindFrame(page_id);
+  if (cached_frame == nullptr) {
+    load->frame = &frame;
+    frame.key_count = 1;
+    // The insertion publishes these.
+    frame.is_loading.store(true, std::memory_order_relaxed);
+    frame.load.store(load.get(), std::memory_order_release);
+    frames_.GetTable().InsertFrame(frame, page_id);
+  } else {
+    const bool is_accepted = !load->is_on_replica && AcceptsLoad(*cached_frame, load->key_hash);
+    if (query) {
+      frames_.GetPartialFrames().FreeFrame(frame, loop);
+    } else if (is_accepted) {
+      load->whole_frame = &frame;
+    } else {
+      frames_.FreeFrame(frame);
+    }
+    if (!is_accepted) return nullptr;
+    ++cached_frame->key_count;
+    load->frame = cached_frame;
+    load->next = cached_frame->load.exchange(load.get());
   }
-  // The insertion publishes these.
-  frame.is_loading.store(true, std::memory_order_relaxed);
-  frame.load.store(load.release(), std::memory_order_release);
-  frames_.GetTable().InsertFrame(frame, page_id);
   states_[loop].load_count.Add(1);
-  return true;
+  return load.release();
 }
 
 bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
   const PageId page_id = frame.GetPageId();
   std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   const std::unique_ptr<PageLoad> load(frame.load.exchange(nullptr));
-  frame.is_partial = is_valid && IsPartialPage(*frame.page);
-  if (frame.is_partial) RecordProbe("engine.partial_frame");
-  frame.is_loading = CompactFrames::IsCompact(frame);
-  for (const auto& [record, operations] : load->pending_records) {
-    load->is_stale |= frame.is_partial && record.lsn > frame.page->lsn;
-  }
+  frame.is_loading = false;
   if (!is_valid || load->is_stale) {
     RecordProbe("engine.load_discarded");
     frames_.FreeFrame(frame);
@@ -416,8 +363,6 @@ bool BufferPool::FinishLoad(Frame& frame, bool is_valid, bool has_timed_out) {
   }
   lock.unlock();
   NotifyWaiters(load->waiters, has_timed_out);
-  if (load->needs_upgrade)
-    StartRequestedUpgrade(page_id, std::move(load->upgrade_query), load->upgrade_waiters, load->loop);
   return !load->is_stale;
 }
 
@@ -435,8 +380,8 @@ void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, Loop
       frame->UnlatchExclusive();
       return;
     }
-    if (UpdateLoad(record.page,
-                   [&](PageLoad& load) { load.pending_records.emplace_back(record, record.operations); })) {
+    if (UpdateLoads(record.page,
+                    [&](PageLoad& load) { load.pending_records.emplace_back(record, record.operations); })) {
       RecordProbe("engine.redo_during_load");
       return;
     }
@@ -444,13 +389,13 @@ void BufferPool::ApplyReplicaRecord(const RedoRecord& record, Lsn position, Loop
 }
 
 template <typename Update>
-bool BufferPool::UpdateLoad(PageId page_id, const Update& update) {
+bool BufferPool::UpdateLoads(PageId page_id, const Update& update) {
   const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
   const Frame* const frame = FindFrame(page_id);
-  PageLoad* const load = frame != nullptr ? frame->load.load() : nullptr;
+  PageLoad* load = frame != nullptr ? frame->load.load() : nullptr;
   // The frame may have passed to another page meanwhile. It cannot return to this one without the lock.
   if (load == nullptr || frame->GetPageId() != page_id) return false;
-  update(*load);
+  for (; load != nullptr; load = load->next) update(*load);
   return true;
 }
 
@@ -470,7 +415,7 @@ absl::Status BufferPool::ReadStoredPage(PageId page_id, Lsn snapshot, Page& page
     if (now >= context.deadline || context.IsInterrupted()) {
       const Duration attempt_duration = is_interrupted ? Duration::zero() : std::min(now, deadline) - start_time;
       bool has_waiter = false;
-      UpdateLoad(page_id, [&](const PageLoad& load) { has_waiter = load.HasWaiter(); });
+      UpdateLoads(page_id, [&](const PageLoad& load) { has_waiter |= load.HasWaiter(); });
       if (has_waiter) {
         cancelled_reads_.AddRead(page_id, inherited_duration + timeout_count * attempt_timeout + attempt_duration);
       }

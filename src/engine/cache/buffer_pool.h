@@ -1,11 +1,11 @@
 // The page cache. It holds the newest version of each page, never writes one back, and loads each at most once at a
 // time. On a replica it also applies the redo stream.
 //
-// On the writer, a miss for one key loads only that key's cell, as a partial page (protocol/partial_page.h). Such a
-// frame counts as missing for another key and for the page as a whole, which upgrades it in place: with the cell of a
-// second key, or else with the whole page. Only TryLatchShared,
-// TryLatchExclusive and LatchLeafShared give a partial frame. A replica's redo moves hidden cells, so it discards a
-// partial frame instead of changing or upgrading it.
+// A miss for one key loads only that key's cell, into a partial frame (cache/partial_frames.h). Such a frame counts as
+// missing for another key and for the page as a whole. On the writer, the cells of further keys join it, and an upgrade
+// replaces it with a frame that has the whole page. Only TryLatchShared, TryLatchExclusive and LatchLeafShared give a
+// partial frame. A replica's redo moves hidden cells, so it discards a partial frame instead of changing or upgrading
+// it.
 #pragma once
 
 #include <atomic>
@@ -60,7 +60,7 @@ class BufferPool {
   size_t GetSpareFrameCount() { return throttle_.GetSpareFrameCount(); }
 
   Frame* FindFrame(PageId page_id) { return frames_.GetTable().FindFrame(page_id); }
-  // Unlike FindFrame, it does not miss a page that is moving to or from a compact frame.
+  // Unlike FindFrame, it does not miss a page that is moving from a partial frame to a whole one.
   Frame* FindFrameExactly(PageId page_id) {
     const std::unique_lock lock = frames_.GetTable().LockPage(page_id);
     return FindFrame(page_id);
@@ -90,7 +90,6 @@ class BufferPool {
   // Starts loading the page unless it is cached or too many loads are in progress. Never suspends.
   void PrefetchPage(PageId page_id, LoopIndex loop, Access access = Access::kNormal);
   // Suspends until the loads of these pages that are in progress have ended. Throws 58030 if one of them timed out.
-  // It also awaits the upgrades that earlier prefetches have asked for. Compact frames are expanded last.
   void WaitForLoads(std::span<const PageId> page_ids, const CallContext& context);
   // LoadPage and PrefetchPage for one key of a leaf. They load the whole page if the cache should keep it.
   void LoadLeaf(PageId page_id, const CellQuery& query, const CallContext& context);
@@ -100,7 +99,7 @@ class BufferPool {
   std::shared_ptr<const Page> TryReadUncachedCell(PageId page_id, std::string_view key, Lsn snapshot,
                                                   const CallContext& context);
   // On a replica, frees the page's frame if that is partial and can be latched at once. Never suspends.
-  void DiscardReplicaCell(PageId page_id);
+  void DiscardReplicaCell(PageId page_id, LoopIndex loop);
   // Hold `result` while loading a transaction's pages. Suspends, so that under overload transactions load all their
   // pages at once, in turn. Loading them one by one takes so long that the first are evicted.
   void ReserveLoads(LoadCount count, const CallContext& context, std::optional<LoadThrottle::Reservation>& result,
@@ -116,8 +115,6 @@ class BufferPool {
 
   // Applies a record of the transaction that ends at `commit_lsn`. The caller holds the frame's latch exclusively.
   void ApplyRecord(Frame& frame, const RedoRecord& record, Lsn commit_lsn, LoopIndex loop);
-  // On the writer, call after ApplyRecord for all the records of a commit, without suspending.
-  void FinishCommit(Lsn commit_lsn, LoopIndex loop);
 
   // For a replica, whose load position the caller has already advanced to `position`. Both may suspend.
   void ApplyReplicaRedo(std::span<const RedoRecord> records, Lsn position, LoopIndex loop);
@@ -126,20 +123,18 @@ class BufferPool {
   void CollectMetrics(MetricSink& sink);
 
  private:
-  // What a request for one cell has led to. An upgrade follows if another key of the leaf is in flight.
-  enum class CellOutcome { kCell, kWholePage, kUpgrade };
-
   struct LoopState {
+    // For the callbacks of cell reads.
+    BufferPool* pool = nullptr;
+    LoopIndex loop = 0;
     OperationWriter undo_operations;
-    // Of the commit that is being applied.
-    std::vector<Frame*> committed_partial_frames;
-    // Receives the reads of all compact frames. Volume::StartRead writes a page only just before its callback.
+    // Receives all cell reads. Volume::StartRead writes a page only just before its callback.
     std::unique_ptr<Page> result_page;
-    // Those of its cells that have yet to enter their compact frames.
-    std::vector<std::pair<Frame*, CompactCell>> arrived_cells;
-    // Moving averages over the requests for one cell. The first includes the second.
-    double whole_page_share = 0;
-    double upgrade_share = 0;
+    // The loads whose cells have yet to enter their frames, and their partial pages, one after another.
+    std::vector<PageLoad*> arrived_loads;
+    std::vector<uint64_t> arrived_pages;
+    // Moving averages over the requests for one cell: the frames of each kind that one takes.
+    FrameDemand cell_demand{.partial_count = 1};
     LoopCounter load_count;
     LoopCounter cell_read_count;
     LoopCounter upgrade_count;
@@ -151,55 +146,42 @@ class BufferPool {
   };
 
   Frame& AllocateFrame(const CallContext& context);
-  // Returns false, having freed `frame`, if the page is already cached or loading.
-  bool BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
-                 const std::optional<CellQuery>& query = std::nullopt);
-  void StartPrefetch(PageId page_id, std::optional<CellQuery> query, LoopIndex loop, Access access);
-  void StartBatchedLoad(Frame& frame, std::optional<CellQuery> query, LoopIndex loop);
-  // Returns false if the cell should be read into an ordinary frame.
-  bool TryStartCompactLoad(PageId page_id, const CellQuery& query, LoopIndex loop);
-  void FinishCompactLoad(Frame& compact, bool is_valid, LoopIndex loop);
+  // Starts a load into the unused `frame`, or adds one to the page's partial frame. Returns null if neither is needed
+  // or possible. `frame` is partial if there is a `query`, and is freed unless the load uses it.
+  PageLoad* BeginLoad(Frame& frame, PageId page_id, LoopIndex loop, Access access,
+                      const std::optional<CellQuery>& query = std::nullopt);
+  // True if `frame` is partial, and should get a load of the cell or, without `key_hash`, of the whole page. Needs
+  // PageTable::LockPage.
+  [[nodiscard]] bool AcceptsLoad(const Frame& frame, std::optional<size_t> key_hash) const;
+  // True if the page has no frame, or one that accepts a load of the whole page. Discards a replica's partial frame.
+  bool NeedsPageLoad(PageId page_id, LoopIndex loop);
+  // Neither suspends. The second returns false if it has found no partial frame to use.
+  void StartPageLoad(PageId page_id, LoopIndex loop, Access access);
+  bool TryStartCellLoad(PageId page_id, const CellQuery& query, LoopIndex loop);
+  void RecordCellRequest(LoopIndex loop, FrameDemand demand);
+  void ReceiveCell(PageLoad& load, bool is_valid, LoopIndex loop);
   void StoreArrivedCells(LoopIndex loop);
-  void StoreCell(Frame& compact, CompactCell cell, LoopIndex loop);
-  // Returns true if one of the pages had a compact frame.
-  bool WaitForReads(std::span<const PageId> page_ids, const CallContext& context);
-  // Returns the page's frame, after expanding a compact one whose cell will not do for `query`, or for the whole page.
-  // If such a cell is still being read, it sets PageLoad::needs_upgrade instead.
-  Frame* FindFrameToUpgrade(PageId page_id, const std::optional<CellQuery>& query, LoopIndex loop);
-  // Follows the read of a cell with PageLoad::needs_upgrade.
-  void StartRequestedUpgrade(PageId page_id, std::unique_ptr<OwnedCellQuery> query, const LoadWaiters& waiters,
-                             LoopIndex loop);
-  void RecordCellRequest(LoopIndex loop, CellOutcome outcome);
-  // Moves the cells that compact frames have for these pages into ordinary frames.
-  void ExpandCells(std::span<const PageId> page_ids, const CallContext& context);
-  // The same for one page and the unused `frame`, which is freed if there is no such cell.
-  void ExpandCell(PageId page_id, Frame& frame, LoopIndex loop);
+  // The next four are for a load of a partial frame. If that has no cell yet, the loads share its latch.
+  // Returns the page's lock, having latched the frame unless `load` is superseded. Without the latch it returns no
+  // lock.
+  std::unique_lock<SpinLock> TryLatchForResult(PageLoad& load);
+  // Both return false if the frame's latch is held. Otherwise the first leaves it to the caller to end `load`.
+  bool TryStoreCell(PageLoad& load, const Page& cell_page);
+  bool TryUpgradeFrame(PageLoad& load);
+  void AbandonPartialLoad(PageLoad& load, bool has_timed_out);
+  // Ends a load of the whole page. Returns as FinishLoad does. Never suspends.
+  bool FinishPageLoad(PageLoad& load, bool is_valid, bool has_timed_out = false);
   // Returns false if a replica's load has become stale. Never suspends.
   bool FinishLoad(Frame& frame, bool is_valid, bool has_timed_out = false);
   // Reads the page at the load position, and again if that has advanced and the first version has been collected.
   absl::Status ReadLatestPage(PageId page_id, Page& page, const CallContext& context);
-  // Reads at or after the load position, outside the cache. Returns null if the read fails or the caller is cancelled.
-  std::shared_ptr<Page> TryReadInBatch(PageId page_id, const std::optional<CellQuery>& query,
-                                       const CallContext& context);
   // Records a miss of a leaf, and returns false if the cache should keep the whole page.
   bool ShouldReadCell(PageId page_id);
-  // With a `query`, it reads only that cell if the frame has one key.
-  void StartUpgrade(PageId page_id, LoopIndex loop, std::unique_ptr<OwnedCellQuery> query = nullptr);
-  // Returns the page's frame, pinned, if it is partial and not already being upgraded, and otherwise null. Returns
-  // nothing if the frame is latched exclusively. Never suspends.
-  std::optional<Frame*> TryBeginUpgrade(PageId page_id, LoopIndex loop,
-                                        const std::optional<CellQuery>& query = std::nullopt);
-  absl::Status UpgradeFrame(PageId page_id, const CallContext& context);
-  // These three are for a frame from TryBeginUpgrade. A prefetch tries a batched read first, of `query` if there is
-  // one.
-  absl::Status CompleteUpgrade(Frame* frame, PageId page_id, const CallContext& context, bool is_prefetch,
-                               const std::optional<CellQuery>& query = std::nullopt);
-  bool TryAddKey(Frame& frame, PageId page_id, const Page& cell_page);
-  void EndUpgrade(Frame& frame, PageId page_id, bool has_timed_out);
   void ApplyReplicaRecord(const RedoRecord& record, Lsn position, LoopIndex loop);
-  // Calls `update` on the load of `page_id` under the page's lock, if that is in progress.
+  void DiscardPage(Frame& frame);
+  // Calls `update` on each load of `page_id` under the page's lock. Returns false if none is in progress.
   template <typename Update>
-  bool UpdateLoad(PageId page_id, const Update& update);
+  bool UpdateLoads(PageId page_id, const Update& update);
   // Volume::ReadPage. Returns DeadlineExceeded after the page read timeout, and Cancelled if the caller is interrupted
   // or past its deadline.
   absl::Status ReadStoredPage(PageId page_id, Lsn snapshot, Page& page, const CallContext& context);
@@ -213,15 +195,15 @@ class BufferPool {
   FramePool frames_;
   const size_t read_ahead_count_;
   const size_t max_prefetch_count_;
-  // With this many loads into ordinary frames in progress, cells are read into compact ones.
-  const size_t min_compact_prefetch_count_;
   UndoLog undo_log_;
   OldVersionCache old_versions_{frames_, undo_log_, snapshots_};
   MissFilter miss_filter_;
   CancelledReads cancelled_reads_;
   LoadThrottle throttle_{frames_, max_prefetch_count_};
   PerLoop<LoopState> states_;
+  // Batched loads in progress: of whole pages, and of cells.
   ApproximateCounter prefetch_count_;
+  ApproximateCounter cell_load_count_;
 };
 
 // Keeps a window of loads in progress ahead of a reader that goes through a list of pages in order. For one fiber.

@@ -4,6 +4,7 @@
 // waits for an exclusive holder: it fails, and the caller looks the page up again.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -73,7 +74,7 @@ struct alignas(kCacheLineBytes) Frame {
 
   static constexpr uint8_t kLeafUsage = 1;
   static constexpr uint8_t kInnerUsage = 3;
-  // For a whole page or two keys, while `awaits_change` is set.
+  // While `awaited_change_count` is not zero.
   static constexpr uint8_t kAwaitedUsage = 3;
 
   [[nodiscard]] PageId GetPageId() const { return std::bit_cast<PageId>(page_id.load()); }
@@ -112,8 +113,17 @@ struct alignas(kCacheLineBytes) Frame {
 
   // The caller holds the latch exclusively.
   void ExpectChange() {
-    awaits_change.store(true, std::memory_order_relaxed);
-    if (!IsOneKeyPage(*page)) RaiseUsage(kAwaitedUsage);
+    awaited_change_count.store(awaited_change_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    RaiseUsage(kAwaitedUsage);
+  }
+
+  // For a frame that has left the table, and is latched exclusively.
+  void ClearState() {
+    structure_version.store(structure_version.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+    commit_lsn.store(Lsn(), std::memory_order_release);
+    undo_chain = nullptr;
+    awaited_change_count.store(0, std::memory_order_relaxed);
+    usage.store(0, std::memory_order_relaxed);
   }
 
   void RaiseUsage(uint8_t minimum) {
@@ -127,24 +137,32 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<uint64_t> structure_version = 0;
   // The end of the last transaction that changed the page while it was cached. It may leave once that is durable.
   std::atomic<Lsn> commit_lsn;
+  // That of a partial frame is smaller than a Page, and moves as it grows, so only a holder of the latch may use this.
   Page* page = nullptr;
   // Guarded by the latch.
   const UndoEntry* undo_chain = nullptr;
-  // The load or upgrade in progress. Changed only under PageTable::LockPage.
+  // The loads in progress, of which only a partial frame has several. Changed only under PageTable::LockPage.
   std::atomic<PageLoad*> load = nullptr;
   // Raised only under the latch. A pinned frame is not evicted.
   std::atomic<uint16_t> pin_count = 0;
   // How many passes of the clock hand the page survives.
   std::atomic<uint8_t> usage = 0;
   std::atomic<bool> is_loading = false;
-  // IsPartialPage(*page), for those who hold no latch.
-  std::atomic<bool> is_partial = false;
+  // The frame is one of PartialFrames, and never holds a whole page.
+  const bool is_partial = false;
   // FramePool counts the frame as an inner node. Changed only under the latch.
   std::atomic<bool> is_inner_node = false;
-  // The page or cell was read for a transaction that has yet to change it. Changed only under the latch.
-  std::atomic<bool> awaits_change = false;
+  // The page or its cells were read for transactions that have yet to change them. Changed only under the latch.
+  std::atomic<uint8_t> awaited_change_count = 0;
+  // Of a partial frame: its keys, known or being read. Guarded by PageTable::LockPage.
+  uint8_t key_count = 0;
 };
 static_assert(sizeof(Frame) == kCacheLineBytes);
+
+// The memory of a partial frame's page, unless that is larger.
+struct alignas(kCacheLineBytes) PartialPageBlock {
+  std::array<char, 3 * kCacheLineBytes> bytes;
+};
 
 // Holds a frame's latch in shared mode, or nothing. A loop holds at most one at a time.
 class SharedLatch {

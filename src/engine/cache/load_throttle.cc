@@ -13,34 +13,38 @@ namespace {
 // the end of a reservation, the existing ones stop counting. Admitting every waiter instead would make the cache
 // thrash, and so keep the frames reserved and the timeout expired.
 constexpr Duration kProgressTimeout = 500ms;
-constexpr size_t kUnitsPerFrame = CompactFrames::kCountPerFrame;
 
 }  // namespace
 
 LoadThrottle::LoadThrottle(FramePool& frames, size_t max_load_count)
-    : frames_(frames), max_reserved_count_(max_load_count * 7 / 8 * kUnitsPerFrame) {}
+    : frames_(frames), max_load_count_(max_load_count) {}
 
-size_t LoadThrottle::CountSpareUnits(size_t undurable_count) const {
+double LoadThrottle::CountSpareFrames(size_t undurable_count) const {
   const size_t frame_count = frames_.GetFrameCount();
-  const size_t max_count =
-      kUnitsPerFrame * std::max(frame_count / 4, (frame_count - frames_.GetInnerNodeCount()) * 7 / 8);
-  const size_t limit = std::min(max_reserved_count_, max_count - std::min(max_count, undurable_count));
-  return limit - std::min(limit, reserved_count_);
+  const size_t max_whole_count = std::min(max_load_count_, std::max(frame_count / FramePool::kLeafShareDivisor,
+                                                                    frame_count - frames_.GetInnerNodeCount())) *
+                                 7 / 8;
+  const size_t max_partial_count = frames_.GetPartialFrames().GetMaxFrameCount() * 7 / 8;
+  return std::min(
+      static_cast<double>(max_whole_count) - reserved_.whole_count,
+      static_cast<double>(max_partial_count) - static_cast<double>(undurable_count) - reserved_.partial_count);
 }
 
 // Only the end of a reservation admits waiters, so there must always be one.
 bool LoadThrottle::HasCapacity(size_t undurable_count) const {
-  return reserved_count_ == 0 || CountSpareUnits(undurable_count) > 0;
+  return reservation_count_ == 0 || CountSpareFrames(undurable_count) > 0;
 }
 
 size_t LoadThrottle::GetSpareFrameCount() {
-  const size_t undurable_count = frames_.CountUndurablePartialFrames();
+  const size_t undurable_count = frames_.GetPartialFrames().CountUndurableFrames();
   const std::unique_lock lock = LockWithSpinning(mutex_);
-  return waiters_.empty() ? CountSpareUnits(undurable_count) / kUnitsPerFrame : 0;
+  return waiters_.empty() ? static_cast<size_t>(std::max(0., CountSpareFrames(undurable_count))) : 0;
 }
 
 void LoadThrottle::Admit(Reservation& reservation) {
-  reserved_count_ += reservation.unit_count_;
+  ++reservation_count_;
+  reserved_.whole_count += reservation.demand_.whole_count;
+  reserved_.partial_count += reservation.demand_.partial_count;
   reservation.generation_ = generation_;
 }
 
@@ -52,9 +56,10 @@ void LoadThrottle::AdmitWaiters(size_t undurable_count, TimePoint now) {
   }
 }
 
-LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, Priority priority, TimePoint deadline)
-    : throttle_(throttle), unit_count_(count.page_count * kUnitsPerFrame + count.cell_count), priority_(priority) {
-  const size_t undurable_count = throttle.frames_.CountUndurablePartialFrames();
+LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, FrameDemand demand, Priority priority,
+                                       TimePoint deadline)
+    : throttle_(throttle), demand_(demand), priority_(priority) {
+  const size_t undurable_count = throttle.frames_.GetPartialFrames().CountUndurableFrames();
   const TimePoint now = GetTime();
   std::unique_lock lock = LockWithSpinning(throttle.mutex_);
   std::list<Reservation*>& waiters = throttle.waiters_;
@@ -76,7 +81,8 @@ LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, 
     } else if (wake_time >= timeout_time) {
       RecordProbe("engine.stalled_loads_discounted");
       ++throttle.generation_;
-      throttle.reserved_count_ = 0;
+      throttle.reservation_count_ = 0;
+      throttle.reserved_ = {};
       throttle.AdmitWaiters(/*undurable_count=*/0, wake_time);
     } else {
       admitted_.Wait(lock, std::min(deadline, timeout_time));
@@ -85,10 +91,15 @@ LoadThrottle::Reservation::Reservation(LoadThrottle& throttle, LoadCount count, 
 }
 
 LoadThrottle::Reservation::~Reservation() {
-  const size_t undurable_count = throttle_.frames_.CountUndurablePartialFrames();
+  const size_t undurable_count = throttle_.frames_.GetPartialFrames().CountUndurableFrames();
   const TimePoint now = GetTime();
   const std::unique_lock lock = LockWithSpinning(throttle_.mutex_);
-  if (generation_ == throttle_.generation_) throttle_.reserved_count_ -= unit_count_;
+  if (generation_ == throttle_.generation_) {
+    FrameDemand& reserved = throttle_.reserved_;
+    reserved = {reserved.whole_count - demand_.whole_count, reserved.partial_count - demand_.partial_count};
+    // Discards the rounding errors.
+    if (--throttle_.reservation_count_ == 0) reserved = {};
+  }
   throttle_.AdmitWaiters(undurable_count, now);
 }
 

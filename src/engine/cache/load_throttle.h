@@ -11,13 +11,20 @@ namespace hexad::engine {
 
 struct LoadCount {
   size_t page_count = 0;
-  // Reads of one cell, which compact frames can hold.
+  // Reads of one cell, which partial frames can hold.
   size_t cell_count = 0;
 };
 
-// Admits transactions that are about to load pages, in order of arrival, while the frames that they reserve and the
-// partial frames that await durability fit beside the inner nodes. Beyond that, the only frames left to evict would
-// be inner nodes and those that have just been loaded, and each eviction would cause another load. Thread-safe.
+// The frames that some loads are expected to take.
+struct FrameDemand {
+  double whole_count = 0;
+  double partial_count = 0;
+};
+
+// Admits transactions that are about to load pages, in order of arrival, while the frames that they reserve fit beside
+// the inner nodes, and their partial frames beside those that await durability. Beyond that, the only frames left to
+// evict would be inner nodes and those that have just been loaded, and each eviction would cause another load.
+// Thread-safe.
 class LoadThrottle {
  public:
   enum class Priority {
@@ -29,7 +36,7 @@ class LoadThrottle {
   class Reservation {
    public:
     // Suspends until the frames are available, the earlier reservations stop making progress, or `deadline`.
-    Reservation(LoadThrottle& throttle, LoadCount count, Priority priority, TimePoint deadline);
+    Reservation(LoadThrottle& throttle, FrameDemand demand, Priority priority, TimePoint deadline);
     ~Reservation();
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
@@ -38,7 +45,7 @@ class LoadThrottle {
     friend class LoadThrottle;
 
     LoadThrottle& throttle_;
-    const size_t unit_count_;
+    const FrameDemand demand_;
     const Priority priority_;
     // Set on admission.
     std::optional<uint64_t> generation_;
@@ -52,18 +59,18 @@ class LoadThrottle {
   size_t GetSpareFrameCount();
 
  private:
-  // These need `mutex_`. A unit is the share of a frame that a compact one counts as.
-  [[nodiscard]] size_t CountSpareUnits(size_t undurable_count) const;
+  // These need `mutex_`. `undurable_count` is of partial frames.
+  [[nodiscard]] double CountSpareFrames(size_t undurable_count) const;
   [[nodiscard]] bool HasCapacity(size_t undurable_count) const;
   void Admit(Reservation& reservation);
   void AdmitWaiters(size_t undurable_count, TimePoint now);
 
   FramePool& frames_;
-  // This and `reserved_count_` are in units.
-  const size_t max_reserved_count_;
+  const size_t max_load_count_;
   std::mutex mutex_;
-  size_t reserved_count_ = 0;
-  // `reserved_count_` covers only the reservations that were admitted in this generation.
+  // These two cover only the reservations that were admitted in this generation.
+  size_t reservation_count_ = 0;
+  FrameDemand reserved_;
   uint64_t generation_ = 0;
   TimePoint progress_time_;
   std::list<Reservation*> waiters_;

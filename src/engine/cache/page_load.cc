@@ -17,7 +17,7 @@ struct SpareLoads {
 // Reuse would hide a use after free.
 constexpr size_t kMaxSpareLoadCount = 0;
 #else
-constexpr size_t kMaxSpareLoadCount = 256;
+constexpr size_t kMaxSpareLoadCount = 1024;
 #endif
 
 thread_local SpareLoads spare_loads;

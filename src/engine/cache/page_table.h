@@ -24,9 +24,11 @@ inline uint64_t HashPageId(PageId page_id) { return MixBits(MixBits(std::bit_cas
 // frame. The caller serializes insertions of the same page with LockPage. Shared by all loops.
 class PageTable {
  public:
-  PageTable(const MappedArray<Frame>& frames, const MappedArray<Page>& pages, size_t page_count, size_t frame_count)
+  PageTable(const MappedArray<Frame>& frames, const MappedArray<Page>& pages,
+            const MappedArray<PartialPageBlock>& partial_blocks, size_t page_count, size_t frame_count)
       : frames_(frames),
         pages_(pages),
+        partial_blocks_(partial_blocks),
         page_count_(page_count),
         bucket_mask_(std::bit_ceil(frame_count / 3 + 1) - 1),
         buckets_(bucket_mask_ + 1) {}
@@ -41,7 +43,7 @@ class PageTable {
     return std::unique_lock(buckets_[HashPageId(page_id) & bucket_mask_].lock);
   }
 
-  // Reads only the page's bucket. The result is seldom wrong or missing, and never a compact frame.
+  // Reads only the page's bucket. The result is seldom wrong or missing, and never a partial frame.
   [[nodiscard]] Frame* FindLikelyFrame(PageId page_id) const {
     const uint64_t hash = HashPageId(page_id);
     for (const auto& slot : buckets_[hash & bucket_mask_].entries) {
@@ -58,7 +60,7 @@ class PageTable {
       const uint64_t entry = slot.load(std::memory_order_relaxed);
       if ((entry & kTagMask) != GetTag(hash)) continue;
       PrefetchLine(&frames_[entry & ~kTagMask]);
-      if ((entry & ~kTagMask) < page_count_) PrefetchSlots(pages_[entry & ~kTagMask]);
+      PrefetchPage(entry & ~kTagMask);
     }
   }
 
@@ -71,7 +73,7 @@ class PageTable {
         const uint64_t entry = slot.load();
         if ((entry & kTagMask) != GetTag(hash)) continue;
         const size_t index = entry & ~kTagMask;
-        if (index < page_count_) PrefetchSlots(pages_[index]);
+        PrefetchPage(index);
         if (frames_[index].GetPageId() == page_id) return &frames_[index];
       }
       if (bucket.overflow_count.load() == 0) break;
@@ -108,6 +110,11 @@ class PageTable {
     SpinLock lock;
   };
 
+  void PrefetchPage(size_t frame_index) const {
+    frame_index < page_count_ ? PrefetchSlots(pages_[frame_index])
+                              : PrefetchCell(partial_blocks_[frame_index - page_count_].bytes.data());
+  }
+
   static uint64_t GetTag(uint64_t hash) { return (hash & kTagMask) | uint64_t{1} << 32; }
   [[nodiscard]] uint64_t MakeEntry(const Frame& frame, PageId page_id) const {
     return GetTag(HashPageId(page_id)) | frames_.GetIndex(frame);
@@ -126,7 +133,8 @@ class PageTable {
 
   const MappedArray<Frame>& frames_;
   const MappedArray<Page>& pages_;
-  // The frames from this index on are compact.
+  const MappedArray<PartialPageBlock>& partial_blocks_;
+  // The frames from this index on are partial.
   const size_t page_count_;
   const size_t bucket_mask_;
   MappedArray<Bucket> buckets_;

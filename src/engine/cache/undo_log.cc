@@ -4,6 +4,7 @@
 #include <array>
 #include <new>
 
+#include "protocol/partial_page.h"
 #include "protocol/redo_operations.h"
 #include "runtime/probe.h"
 
@@ -54,7 +55,7 @@ const UndoEntry* UndoLog::AppendEntry(LoopIndex loop, Lsn lsn, Lsn previous_lsn,
 bool UndoLog::RollBackPage(LoopIndex loop, const Page& page, const UndoEntry* chain, Lsn snapshot, Page& result) {
   const std::scoped_lock lock(states_[loop].reader_lock);
   if (chain == nullptr || snapshot < horizon_.load()) return false;
-  result = page;
+  CopyPage(page, result);
   for (size_t entry_count = 0; result.lsn > snapshot; ++entry_count, chain = chain->previous) {
     if (chain == nullptr || entry_count == kMaxRollbackEntryCount) return false;
     const bool is_applied = ApplyOperations({reinterpret_cast<const char*>(chain + 1), chain->operation_bytes}, result);

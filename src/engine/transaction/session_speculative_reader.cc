@@ -257,14 +257,15 @@ std::optional<PageView> SessionSpeculativeReader::PeekPage(PageId page_id, const
   Frame* const frame = pool_.FindFrame(page_id);
   const bool is_loading = frame != nullptr && frame->is_loading;
   if (frame != nullptr && !is_loading) {
-    std::optional<PageView> view = PageView{pool_.TryLatchShared(*frame, page_id, GetLoop()), *frame->page};
-    if (!view->latch) {
+    SharedLatch latch = pool_.TryLatchShared(*frame, page_id, GetLoop());
+    if (!latch) {
       MarkUnresolved();
       return std::nullopt;
     }
-    if (request.needs_only_cell ? CoversKey(view->page, request.key) : !IsPartialPage(view->page)) {
-      if (view->page.lsn <= request.snapshot) return view;
-      view.reset();
+    const Page& page = latch.GetPage();
+    if (request.needs_only_cell ? CoversKey(page, request.key) : !IsPartialPage(page)) {
+      if (page.lsn <= request.snapshot) return PageView{std::move(latch), page};
+      latch.Release();
       return PeekOldVersion(page_id, request);
     }
   }
@@ -290,7 +291,7 @@ void SessionSpeculativeReader::AddMiss(PageId page_id, const Request& request, b
   // The load in progress may be for another key.
   if (!request.is_final || is_loading) MarkUnresolved();
   if (is_loading && is_lookahead_) {
-    // That starts or requests its upgrade. A compact frame can stay for seconds.
+    // The load in progress may not cover the request.
     return request.needs_only_cell ? pool_.PrefetchLeaf(page_id, {request.key, request.use != Use::kRead}, GetLoop())
                                    : pool_.PrefetchPage(page_id, GetLoop());
   }

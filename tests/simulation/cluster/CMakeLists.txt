@@ -17,7 +17,7 @@ add_test(NAME Simulation.FixedSeeds COMMAND hexad_simulate --seeds 200 --jobs 2 
   hidden_commit.without_writer recovery.applied_tail shadow.changed_partial_frame shadow.retained_frame
   storage.delta_fetched storage.delta_unreadable storage.deltas_materialized storage.held_redo_flushed
   storage.pinned_page_read storage.pinned_pages_loaded
-  engine.committed_frame_expanded engine.compact_cell_read volume.tail_applied_to_cell
+  engine.partial_key_added engine.load_superseded volume.tail_applied_to_cell
   replica.used_prefetched_batch volume.prefetch_report_missed)
 add_test(NAME Simulation.NoTornLogBeyondFaultModel COMMAND hexad_simulate --fault-model beyond --seeds 100 --jobs 2
   --require-probes beyond.lost_suffix beyond.stopped recovery.accepted_data_loss)

@@ -112,12 +112,12 @@ absl::Status ComparePages(const Page& actual, const Page& expected) {
   };
   if (get_engine_header(actual) != get_engine_header(expected))
     return MakeError(kMismatch, "its engine header differs");
-  if (!IsWellFormedSlottedPage(actual)) return MakeError(kMismatch, "it is malformed");
   if (IsPartialPage(actual)) {
     for (const PartialKey& known : ListPartialKeys(actual))
       HEXAD_RETURN_IF_ERROR(ComparePartialCell(actual, known, expected));
     return absl::OkStatus();
   }
+  if (!IsWellFormedSlottedPage(actual)) return MakeError(kMismatch, "it is malformed");
   // The heap of an upgraded page has another layout, so the payloads may differ.
   for (size_t index = 0; index < GetCellCount(actual); ++index) {
     if (GetCell(actual, index) != GetCell(expected, index)) return MakeError(kMismatch, "its cell {} differs", index);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "protocol/compact_cell.h"
 #include "protocol/read_batch.h"
@@ -55,8 +56,8 @@ class ModelPage {
 
   [[nodiscard]] bool CanBePartial(const std::string& key) const {
     size_t hidden_bytes = 0;
-    for (const auto& [other_key, cell] : cells) hidden_bytes += other_key == key ? 0 : cell.size();
-    return hidden_bytes > 0 && hidden_bytes >= key.size();
+    for (const auto& [other_key, cell] : cells) hidden_bytes += other_key == key ? 0 : kSlotBytes + cell.size();
+    return hidden_bytes >= kPartialKeyOverheadBytes + key.size();
   }
 
   // Inserts, replaces or removes the key's cell, if that fits. The same record must then apply to `partial`.
@@ -87,22 +88,23 @@ class ModelPage {
   }
 
   void ExpectHeader(const Page& actual) const {
-    EXPECT_TRUE(IsWellFormedSlottedPage(actual));
+    EXPECT_TRUE(IsPartialPage(actual) ? GetPartialPageBytes(actual) <= kPageBytes : IsWellFormedSlottedPage(actual));
     EXPECT_EQ(actual.lsn, page.lsn);
     EXPECT_EQ(actual.version, page.version);
     EXPECT_EQ(GetUsedBytes(actual), CountUsedBytes());
     EXPECT_EQ(GetCellCount(actual), cells.size());
   }
 
-  void ExpectPartialPage(const Page& actual, const std::string& key) const {
+  void ExpectPartialPage(const Page& actual, const std::set<std::string>& keys) const {
     ASSERT_TRUE(IsPartialPage(actual));
     ExpectHeader(actual);
-    EXPECT_EQ(GetPartialKey(actual), key);
-    EXPECT_TRUE(CoversKey(actual, key));
-    EXPECT_FALSE(CoversKey(actual, key + '\0'));
-    const CellPosition position = FindPosition(key);
-    ASSERT_EQ(GetPartialPosition(actual), position);
-    EXPECT_TRUE(!position.is_match || GetCell(actual, position.index) == cells.at(key));
+    EXPECT_TRUE(std::ranges::equal(ListPartialKeys(actual), keys, {}, &PartialKey::key));
+    EXPECT_FALSE(CoversKey(actual, *keys.rbegin() + '\0'));
+    for (const std::string& key : keys) {
+      const CellPosition position = FindPosition(key);
+      ASSERT_EQ(FindPartialKey(actual, key), position);
+      EXPECT_TRUE(!position.is_match || GetCell(actual, position.index) == cells.at(key));
+    }
   }
 
   void ExpectWholePage(const Page& actual) const {
@@ -150,11 +152,11 @@ void ForEachPartialPage(const std::function<void(ModelPage&, const std::string& 
 
 TEST(PartialPageTest, TakesTheSameRedoAsTheWholePageAndMergesWithAnyVersion) {
   ForEachPartialPage([](ModelPage& model, const std::string& key, Page& partial) {
-    model.ExpectPartialPage(partial, key);
+    model.ExpectPartialPage(partial, {key});
     std::vector<Page> versions = {model.page};
     for (int change = 0; change < 12; ++change) {
       model.ChangeCell(key, &partial);
-      model.ExpectPartialPage(partial, key);
+      model.ExpectPartialPage(partial, {key});
       versions.push_back(model.page);
     }
     for (Page& version : versions) {
@@ -164,39 +166,49 @@ TEST(PartialPageTest, TakesTheSameRedoAsTheWholePageAndMergesWithAnyVersion) {
   });
 }
 
-TEST(PartialPageTest, TakesSecondKeyFromAnyVersionAndRedoForBoth) {
-  uint64_t added_count = 0;
-  ForEachPartialPage([&](ModelPage& model, const std::string& key, Page& partial) {
+TEST(PartialPageTest, TakesFurtherKeysFromAnyVersionAndRedoForAll) {
+  uint64_t outdated_count = 0;
+  ForEachPartialPage([&](ModelPage& model, const std::string& first_key, Page& partial) {
+    std::set keys = {first_key};
     std::vector<Page> versions = {model.page};
-    for (size_t count = model.random.DrawIndex(4); count > 0; --count) {
-      model.ChangeCell(key, &partial);
-      versions.push_back(model.page);
-    }
-    const std::array keys = {key, model.DrawKey()};
-    const std::optional<PageSummary> summary = SummarizePage(model.random.DrawElement(versions), keys[1]);
-    if (!summary) return;
-    Page other = CreateDirtyPage();
-    BuildPartialPage(*summary, keys[1], other);
-    if (!AddPartialKey(other, partial)) return model.ExpectPartialPage(partial, key);
-    ++added_count;
-    EXPECT_FALSE(AddPartialKey(other, partial));
-    for (int change = 0; change < 12; ++change) {
-      model.ExpectHeader(partial);
-      EXPECT_FALSE(CoversKey(partial, std::max(keys[0], keys[1]) + '\0'));
-      for (const std::string& known_key : keys) {
-        const CellPosition position = model.FindPosition(known_key);
-        ASSERT_EQ(FindPartialKey(partial, known_key), position);
-        EXPECT_TRUE(!position.is_match || GetCell(partial, position.index) == model.cells.at(known_key));
+    for (int step = 0; step < 24; ++step) {
+      model.ExpectPartialPage(partial, keys);
+      if (model.random.DrawBoolean()) {
+        model.ChangeCell(model.random.DrawElement(keys), &partial);
+        versions.push_back(model.page);
+        continue;
       }
-      model.ChangeCell(model.random.DrawElement(keys), &partial);
-      versions.push_back(model.page);
+      const std::string key = model.DrawKey();
+      const std::optional<PageSummary> summary = SummarizePage(model.random.DrawElement(versions), key);
+      if (!summary) continue;
+      Page other = CreateDirtyPage();
+      BuildPartialPage(*summary, key, other);
+      const size_t old_bytes = GetPartialPageBytes(partial);
+      if (AddPartialKey(other, partial)) {
+        outdated_count += keys.insert(key).second && summary->cell_count != model.cells.size() ? 1 : 0;
+        EXPECT_LE(GetPartialPageBytes(partial),
+                  old_bytes + kPartialKeyOverheadBytes + key.size() + summary->cell.size());
+      } else if (other.lsn == partial.lsn) {
+        // Only a lack of hidden bytes refuses the current version.
+        EXPECT_GT(old_bytes + GetPartialPageBytes(other) + (keys.size() + 1) * kSlotBytes, model.CountUsedBytes());
+      }
     }
     for (Page& version : versions) {
       ASSERT_TRUE(MergePartialPage(partial, version));
       model.ExpectWholePage(version);
     }
   });
-  EXPECT_GT(added_count, kSeedCount / 5);
+  EXPECT_GT(outdated_count, kSeedCount / 5);
+}
+
+TEST(PartialPageTest, RefusesRedoForHiddenCells) {
+  ForEachPartialPage([&](ModelPage& model, const std::string& key, Page& partial) {
+    const std::string other_key = model.DrawKey();
+    if (other_key == key) return;
+    model.ChangeCell(other_key, nullptr);
+    if (model.page.lsn == partial.lsn) return;
+    EXPECT_FALSE(ApplyOperations(model.last_operations, partial));
+  });
 }
 
 TEST(PartialPageTest, MergeRefusesPageWhoseHiddenCellsHaveOtherSizes) {
@@ -280,7 +292,7 @@ TEST(ReadBatchTest, ResultIsPartialUnlessWholePageIsNeeded) {
                            model.CountUsedBytes() + kSlotBytes + max_cell_bytes + 8 > kSlottedCapacityBytes;
     split_count += may_split ? 1 : 0;
     if (query && model.CanBePartial(key) && !may_split) {
-      model.ExpectPartialPage(page, key);
+      model.ExpectPartialPage(page, {key});
       EXPECT_LE(encoding.size(), 21 + (model.cells.contains(key) ? model.cells[key].size() : 0));
       EXPECT_FALSE(result.IsValid(std::nullopt));
       EXPECT_TRUE(!model.cells.contains(key) || !result.IsValid(CellQuery{key + 'x'}));
@@ -318,8 +330,7 @@ TEST(CompactCellTest, FollowsChangesToAnyCellOrFails) {
       ++followed_count;
       Page page;
       cell.BuildPage(page);
-      CompactCell(page).BuildPage(page);
-      model.ExpectPartialPage(page, key);
+      model.ExpectPartialPage(page, {key});
     }
   }
   EXPECT_GT(followed_count, kSeedCount);

@@ -181,7 +181,7 @@ TEST_F(CommitWaitsTest, SmallCommitsPinTheirLeavesConcurrently) {
     std::vector<std::unique_ptr<Transaction>> transactions;
     for (uint64_t index = 0; index < kCommitCount; ++index) {
       transactions.push_back(writer->Begin());
-      // With three keys, a leaf needs its whole page. An evicted cell would stay in a compact frame.
+      // Several keys of one commit load their leaf whole. A single cell would stay in a partial frame.
       for (uint64_t row = 0; row < 3 * kLeavesPerCommit; ++row) {
         transactions.back()->Put(tree, MakeLeafKey(index * kLeavesPerCommit + row / 3, 2 * (row % 3)), "changed");
       }
@@ -192,10 +192,12 @@ TEST_F(CommitWaitsTest, SmallCommitsPinTheirLeavesConcurrently) {
     std::atomic<bool> have_committed = false;
     uint64_t read_count = 0;
     std::deque<BackgroundCall> readers;
-    for (int index = 0; index < 24; ++index) {
+    for (int index = 0; index < 48; ++index) {
       readers.emplace_back([&] {
         while (!have_committed) {
-          GetValue(*writer->Begin(), tree, MakeLeafKey(kWrittenLeafCount + read_count++ % kReadLeafCount));
+          // Only a whole page displaces another, so the second key is needed.
+          const uint64_t leaf_index = kWrittenLeafCount + read_count++ % kReadLeafCount;
+          for (const uint64_t offset : {0, 2}) GetValue(*writer->Begin(), tree, MakeLeafKey(leaf_index, offset));
           Sleep(1ms);
         }
       });

@@ -1,5 +1,7 @@
+#include <list>
 #include <map>
 
+#include "runtime/metrics.h"
 #include "runtime/synchronization.h"
 #include "unit/engine/test_database.h"
 
@@ -89,8 +91,11 @@ class CellReadTest : public SimulatedEngineTest {
 
   // Replaces every leaf that may be evicted, and the history of misses.
   void EvictLeaves(TestServer& server) {
-    for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) {
-      GetValue(*server.Begin(), tree, MakeKey(key));
+    // Two keys of a leaf load it whole, and one takes a partial frame.
+    for (const uint64_t key_count : {2, 1, 1}) {
+      for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) {
+        for (uint64_t index = 0; index < key_count; ++index) GetValue(*server.Begin(), tree, MakeKey(key + index));
+      }
     }
   }
 
@@ -220,15 +225,13 @@ TEST_P(CellChangeTest, UndurableCommitsInMoreLeavesThanFramesKeepTheirCellsAndBe
     reader->ExistsAtSnapshot(tree);
     storage->SetDurabilityPaused(true);
     for (uint64_t key = kFirstFillerKey; key < kKeyLimit; key += kLeafKeySpan) {
-      // The frames of the first few commits are not compacted.
       if (key == kFirstFillerKey + 10 * kLeafKeySpan) CommitChange(change);
       CommitChange({key, "changed"});
     }
-    EXPECT_GT(CountProbe("committed_frame_compacted"), 100);
+    EXPECT_GT(CountProbe("partial_frame"), 100);
     ResetCounts();
     EXPECT_EQ(GetValue(*reader, tree, MakeKey(change.key)), old_value);
     ExpectLockedRow(change.key);
-    EXPECT_EQ(CountProbe("committed_frame_expanded"), 1);
     EXPECT_EQ(CountReads(), 0);
     ExpectLockedRow(kOtherKey);
     EXPECT_EQ(CountProbe("upgrade_merged"), 1);
@@ -436,16 +439,14 @@ TEST_F(CellReadTest, ReadsOfMoreCellsThanFramesTakeOneRound) {
   });
 }
 
-TEST_F(CellReadTest, UpgradeForSecondKeyOverlapsOtherReadsAndDelaysNoOtherTransaction) {
+TEST_F(CellReadTest, ReadOfSecondKeyOverlapsThatOfFirstAndDelaysNoOtherTransaction) {
   RunCellTest([&] {
-    // The first reads take ordinary frames, and the later ones compact frames.
     constexpr uint64_t kLeafCount = 8;
     constexpr Duration kReadDuration = 100ms;
     std::map<PageId, int> read_counts;
     storage->SetReadHook([&](PageId page_id) {
-      ++read_counts[page_id];
-      // The second transaction's own leaf is the last to be requested, and takes as long as a cell and its upgrade.
-      Sleep(read_counts.size() > kLeafCount && read_counts[page_id] == 1 ? 2 * kReadDuration : kReadDuration);
+      // One after another, the two reads of a leaf would take three times as long as the first.
+      Sleep(++read_counts[page_id] * kReadDuration);
       return absl::OkStatus();
     });
     const TimePoint start_time = GetTime();
@@ -464,48 +465,138 @@ TEST_F(CellReadTest, UpgradeForSecondKeyOverlapsOtherReadsAndDelaysNoOtherTransa
       });
       EXPECT_EQ((GetTime() - start_time) / kReadDuration, index + 1);
     });
-    EXPECT_GT(CountProbe("compact_cell_read"), 1);
-    EXPECT_EQ(CountProbe("upgrade_follows_cell"), kLeafCount);
     EXPECT_EQ(CountReads(), 2 * kLeafCount + 1);
   });
 }
 
-TEST_F(CellReadTest, SecondKeyOfColdLeafReadsOnlyItsCellAndThirdReadsPage) {
-  RunCellTest([&] {
-    const auto change_prefetched_key = [&](const Change& change) {
-      writer->Run([&](Transaction& transaction) {
-        transaction.PrefetchForUpdate(tree, MakeKey(change.key));
-        EXPECT_EQ(LockValue(transaction, tree, MakeKey(change.key)), FindRow(change.key));
-        ApplyChange(transaction, change);
-      });
-    };
-    // The first key's frame stays, since its commit is not durable, while other misses replace its history.
-    storage->SetDurabilityPaused(true);
-    BackgroundCall first([&] { change_prefetched_key({kAbsentKey - 4, "inserted"}); });
-    Sleep(100ms);
+class AnnouncedKeyTest : public CellReadTest {
+ protected:
+  // Changes the key in a transaction that has announced it, after other misses have replaced its leaf's history.
+  void StartChange(const Change& change, const std::function<absl::Status()>& read_hook = nullptr) {
     EvictLeaves(*writer);
     ResetCounts();
-    BackgroundCall second([&] { change_prefetched_key({kPresentKey, "changed"}); });
+    if (read_hook) InterceptNextRead(read_hook);
+    calls_.emplace_back([this, change] {
+      writer->Run([&](Transaction& transaction) {
+        transaction.PrefetchForUpdate(tree, MakeKey(change.key));
+        const std::optional<std::string> value = LockValue(transaction, tree, MakeKey(change.key));
+        EXPECT_EQ(value, FindRow(change.key));
+        ApplyChange(transaction, change);
+      });
+    });
     Sleep(100ms);
-    EXPECT_EQ(CountProbe("second_key_added"), 1);
-    EXPECT_EQ(CountProbe("frame_upgraded"), 0);
-    EXPECT_EQ(CountReads(), 1);
-    BackgroundCall third([&] { change_prefetched_key({kOtherKey, std::nullopt}); });
-    Sleep(100ms);
-    EXPECT_EQ(CountProbe("frame_upgraded"), 1);
-    EXPECT_EQ(CountReads(), 2);
+  }
+
+  // The same, and the reply to its read waits for `reply`.
+  void StartDelayedChange(const Change& change, Event& reply, const absl::Status& read_status = {}) {
+    StartChange(change, [&reply, read_status] {
+      reply.Wait();
+      return read_status;
+    });
+  }
+
+  void FinishChanges() {
     storage->SetDurabilityPaused(false);
-    for (BackgroundCall* const call : {&first, &second, &third}) EXPECT_EQ(call->WaitForSqlState(), "00000");
+    for (BackgroundCall& call : calls_) EXPECT_EQ(call.WaitForSqlState(), "00000");
+    calls_.clear();
+  }
+
+ private:
+  std::list<BackgroundCall> calls_;
+};
+
+TEST_F(AnnouncedKeyTest, EightKeysOfColdLeafReadOnlyTheirCellsAndNinthReadsPage) {
+  RunCellTest([&] {
+    const auto reader = writer->Begin(Isolation::kRepeatableRead);
+    reader->ExistsAtSnapshot(tree);
+    const std::map<std::string, std::string> old_rows = rows;
+    // The frame stays, since its commits are not durable. Each key's index depends on the earlier changes.
+    storage->SetDurabilityPaused(true);
+    const std::vector<Change> changes = {{197, "inserted"}, {200, "changed"},  {196, std::nullopt},
+                                         {231, kRow},       {151, "first"},    {198, std::nullopt},
+                                         {199, "between"},  {240, kRow + kRow}};
+    for (const Change& change : changes) {
+      StartChange(change);
+      EXPECT_EQ(CountProbe(&change == changes.data() ? "partial_frame" : "partial_key_added"), 1);
+      EXPECT_EQ(CountProbe("frame_upgraded"), 0);
+      EXPECT_EQ(CountReads(), 1);
+    }
+    for (const Change& change : changes) {
+      const std::string key = MakeKey(change.key);
+      EXPECT_EQ(GetValue(*reader, tree, key), old_rows.contains(key) ? std::optional(kRow) : std::nullopt);
+    }
+    EXPECT_EQ(CountReads(), 1);
+    StartChange({kAbsentKey, "ninth"});
+    EXPECT_EQ(CountProbe("frame_upgraded"), 1);
+    EXPECT_EQ(CountReads(), 1);
+    FinishChanges();
   });
 }
 
-TEST_F(CellReadTest, CellThatAwaitsChangeOutlastsEvictionOfItsFrame) {
+TEST_F(AnnouncedKeyTest, CellIsAddedAfterCommitDuringItsRead) {
+  RunCellTest([&] {
+    Event reply;
+    ExpectLockedRow(kOtherKey + 1);
+    StartDelayedChange({kPresentKey, std::nullopt}, reply);
+    CommitChange({kOtherKey + 1, "inserted"});
+    // The load keeps the frame, although its commit is durable.
+    EvictLeaves(*writer);
+    ResetCounts();
+    reply.Notify();
+    FinishChanges();
+    EXPECT_EQ(CountProbe("partial_key_added"), 1);
+    EXPECT_EQ(CountReads(), 0);
+  });
+}
+
+TEST_F(AnnouncedKeyTest, WholePageIsReadIfAnotherKeyIsInsertedAndErasedDuringTheRead) {
+  RunCellTest([&] {
+    Event reply;
+    ExpectLockedRow(kOtherKey + 1);
+    StartDelayedChange({kPresentKey, std::nullopt}, reply);
+    CommitChange({kOtherKey + 1, "inserted"});
+    CommitChange({kOtherKey + 1, std::nullopt});
+    reply.Notify();
+    FinishChanges();
+    EXPECT_EQ(CountProbe("partial_key_refused"), 1);
+  });
+}
+
+TEST_F(AnnouncedKeyTest, WholePageSupersedesCellRead) {
+  RunCellTest([&] {
+    Event reply;
+    StartDelayedChange({kPresentKey, "changed"}, reply);
+    const auto reader = writer->Begin();
+    EXPECT_EQ(ReadRemainingEntries(*reader->Scan(tree, {MakeKey(kOtherKey), MakeKey(kOtherKey + 1)}, false)).size(), 1);
+    FinishChanges();
+    EXPECT_EQ(CountProbe("load_superseded"), 1);
+    // The late reply finds another page in its frame.
+    EvictLeaves(*writer);
+    reply.Notify();
+    Sleep(100ms);
+  });
+}
+
+TEST_F(AnnouncedKeyTest, FailedReadLeavesFrameToOtherKey) {
+  RunCellTest([&] {
+    Event first_reply;
+    Event second_reply;
+    StartDelayedChange({kPresentKey, "changed"}, first_reply, absl::UnavailableError("refused"));
+    StartDelayedChange({kOtherKey, std::nullopt}, second_reply);
+    first_reply.Notify();
+    Sleep(100ms);
+    EXPECT_EQ(CountProbe("load_discarded"), 1);
+    second_reply.Notify();
+    FinishChanges();
+  });
+}
+
+TEST_F(CellReadTest, CellThatAwaitsChangeOutlastsOtherCells) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {
       EXPECT_EQ(LockValue(transaction, tree, MakeKey(kPresentKey)), kRow);
       ApplyChange(transaction, {kPresentKey, std::string(kRow.size(), 'n')});
       EvictLeaves(*writer);
-      EXPECT_EQ(CountProbe("unchanged_frame_compacted"), 1);
       ResetCounts();
     });
     EXPECT_EQ(CountReads(), 0);
@@ -523,6 +614,47 @@ TEST_F(CellReadTest, InnerNodeOutlastsManyPassesOfTheClock) {
     ResetCounts();
     EXPECT_EQ(GetValue(*writer->Begin(), other_tree, MakeKey(0)), kRow);
     EXPECT_EQ(CountReads(), 1);
+  });
+}
+
+TEST_F(CellReadTest, InnerNodesStayWhileTheyTakeMostOfTheCache) {
+  RunCellTest([&] {
+    // Eight of these keys fill a node, so about 40 of the 58 frames have inner nodes.
+    constexpr uint64_t kLeafCount = 270;
+    const auto make_long_key = [](uint64_t number) { return std::string(950, 'k') + MakeKey(number); };
+    const TreeId long_tree = writer->CreateTree();
+    for (uint64_t leaf = 0; leaf < kLeafCount; ++leaf) {
+      writer->Run([&](Transaction& transaction) {
+        for (uint64_t index = 0; index < 8; ++index) transaction.Put(long_tree, make_long_key(8 * leaf + index), "v");
+      });
+    }
+    for (int round = 0; round < 8; ++round) {
+      ResetCounts();
+      for (uint64_t step = 0; step < kLeafCount; ++step) {
+        const std::string key = make_long_key(step * 101 % kLeafCount * 8 + 3);
+        EXPECT_EQ(ReadRemainingEntries(*writer->Begin()->Scan(long_tree, {key, key + '\0'}, false)).size(), 1);
+      }
+    }
+    EXPECT_LE(CountReads(), kLeafCount);
+  });
+}
+
+TEST_F(CellReadTest, LargeCellsOfManyReadsTakeBoundedMemory) {
+  RunCellTest([&] {
+    constexpr uint64_t kRowCount = 2000;
+    const std::string value(3000, 'v');
+    const TreeId wide_tree = writer->CreateTree();
+    for (uint64_t key = 0; key < kRowCount; key += 10) {
+      writer->Run([&](Transaction& transaction) { PutRange(transaction, wide_tree, key, key + 10, value); });
+    }
+    ResetCounts();
+    // No commit follows these reads, so only the clock evicts their frames.
+    for (uint64_t key = 0; key < kRowCount; key += 2)
+      EXPECT_EQ(LockValue(*writer->Begin(), wide_tree, MakeKey(key)), value);
+    EXPECT_GT(CountProbe("partial_frame"), kRowCount / 4);
+    const std::string metrics = database->GetEnvironment().GetMetrics().RenderMetrics();
+    constexpr std::string_view kPrefix = "\nhexad_engine_partial_frame_bytes ";
+    EXPECT_LT(std::stod(metrics.substr(metrics.find(kPrefix) + kPrefix.size())), options.cache_bytes);
   });
 }
 
@@ -565,8 +697,11 @@ TEST_F(CellReadTest, DescentsRestartIfSiblingSplitsDuringTheirReads) {
 TEST_F(CellReadTest, CommitFindsItsKeyAfterFrameIsReplacedForAnother) {
   RunCellTest([&] {
     writer->Run([&](Transaction& transaction) {
+      // A cell that was read for a change would stay.
+      ExpectRow(*writer, kAbsentKey);
       EXPECT_EQ(LockValue(transaction, tree, MakeKey(kAbsentKey)), std::nullopt);
       EvictLeaves(*writer);
+      ResetCounts();
       // Otherwise the other key's frame is reclaimed before this commit meets it.
       storage->SetDurabilityPaused(true);
       CommitChange({kOtherKey, std::nullopt});
@@ -690,7 +825,6 @@ TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
     storage->MakeDurable();
     Sleep(1s);
     ResetCounts();
-    // The last leaves are freed first, and reused first.
     for (uint64_t key = 0; key < kKeyLimit; key += kLeafKeySpan) {
       EXPECT_EQ(GetValue(*reader, old_tree, MakeKey(key)), kRow);
     }
@@ -698,7 +832,7 @@ TEST_F(CellReadTest, PageOfDroppedTreeIsReusedWhileItsFrameIsPartial) {
     storage->SetDurabilityPaused(false);
     Sleep(1s);
     rows.clear();
-    for (uint64_t begin = 0; begin < 2000; begin += 100) {
+    for (uint64_t begin = 0; begin < 20000; begin += 100) {
       writer->Run([&](Transaction& transaction) {
         for (uint64_t key = begin; key < begin + 100; ++key) ApplyChange(transaction, {key, kRow});
       });

@@ -85,7 +85,7 @@ class BatchReaderTest : public testing::Test {
     ASSERT_EQ(read.outcomes, std::vector{true});
     ASSERT_TRUE(IsPartialPage(read.page));
     EXPECT_EQ(read.page.version, page_index);
-    EXPECT_EQ(GetCell(read.page, GetPartialPosition(read.page).index), "\6key value");
+    EXPECT_EQ(GetCell(read.page, ListPartialKeys(read.page).front().position.index), "\6key value");
   }
 
   [[nodiscard]] std::set<std::string> ListAskedNodes(PageIndex page_index) const {
