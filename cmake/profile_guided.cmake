@@ -6,8 +6,8 @@ set(optimized_sources
   engine/btree/snapshot_reader.cc engine/btree/stamp_reset_log.cc engine/btree/tree_planner.cc
   engine/btree/tree_search.cc engine/btree/tree_writer.cc
   engine/cache/atomic_write.cc engine/cache/buffer_pool.cc engine/cache/snapshot_manager.cc engine/cache/undo_log.cc
-  engine/cache/buffer_pool_cells.cc engine/cache/buffer_pool_compact.cc engine/cache/compact_frames.cc
-  engine/cache/frame_pool.cc engine/cache/load_throttle.cc
+  engine/cache/buffer_pool_cells.cc engine/cache/buffer_pool_partial.cc engine/cache/partial_frames.cc
+  engine/cache/frame_pool.cc engine/cache/load_throttle.cc engine/cache/page_load.cc
   engine/locks/lock_reservation.cc engine/locks/row_locks.cc engine/locks/tree_locks.cc
   engine/transaction/deferred_locks.cc engine/transaction/key_prefetcher.cc engine/transaction/session_transaction.cc
   engine/transaction/session_transaction_commit.cc engine/transaction/session_transaction_locks.cc
