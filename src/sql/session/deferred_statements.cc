@@ -61,19 +61,19 @@ bool DeferredStatements::TryAddStatement(SessionPortal& portal) {
   return true;
 }
 
-void DeferredStatements::StoreStatement(SessionPortal& portal) {
+void DeferredStatements::StoreStatement(SessionPortal& portal) { portal.MoveParameters(AddEntry(portal).parameters); }
+
+DeferredStatements::Entry& DeferredStatements::AddEntry(SessionPortal& portal) {
   if (auto& spare_entries = GetSpareEntries(); entries_.empty() && !spare_entries.empty()) {
     entries_ = std::move(spare_entries.back());
     spare_entries.pop_back();
   }
   if (entries_.size() < entry_count_) entries_.emplace_back();
-  const std::span<const Value> parameters = portal.GetParameters();
   Entry& entry = entries_[entry_count_ - 1];
   entry.statement = portal.GetStatement();
   entry.table_oid = 0;
-  entry.parameter_count = parameters.size();
-  if (entry.parameters.size() < parameters.size()) entry.parameters.resize(parameters.size());
-  for (size_t index = 0; index < parameters.size(); ++index) AssignValue(parameters[index], entry.parameters[index]);
+  entry.parameter_count = portal.GetParameters().size();
+  return entry;
 }
 
 void DeferredStatements::CheckOutcome(uint64_t row_count) {
@@ -93,9 +93,12 @@ void DeferredStatements::CheckPlan(Entry& entry, bool is_deferred) {
 
 bool DeferredStatements::TryRunRevealed(SessionPortal& portal) {
   if (!TryAddStatement(portal)) return false;
-  StoreStatement(portal);
+  Entry& entry = AddEntry(portal);
+  const std::span<const Value> parameters = portal.GetParameters();
+  if (entry.parameters.size() < parameters.size()) entry.parameters.resize(parameters.size());
+  for (size_t index = 0; index < parameters.size(); ++index) AssignValue(parameters[index], entry.parameters[index]);
   are_revealed_ = true;
-  if (TryWithoutLocks([this] { RunEntry(entries_[entry_count_ - 1], /*is_deferred=*/true); })) return true;
+  if (TryWithoutLocks([&] { RunEntry(entry, /*is_deferred=*/true); })) return true;
   RepeatWithLocks(entry_count_ - 1);
   return false;
 }

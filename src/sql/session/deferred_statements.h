@@ -29,8 +29,8 @@ class DeferredStatements {
   // Returns true if the portal's next execution takes no row locks. The caller then calls StoreStatement, and passes
   // the execution's result to CheckOutcome.
   bool TryAddUnrevealed(SessionPortal& portal) { return !are_revealed_ && TryAddStatement(portal); }
-  // Copies what a repetition needs. Follows the wait for the statement's pages, during which the copy would leave the
-  // processor's cache.
+  // Takes the portal's parameters, for a repetition. Follows the wait for the statement's pages, during which its entry
+  // would leave the processor's cache.
   void StoreStatement(SessionPortal& portal);
   // Throws 40001 unless the last statement has written one row, and its plan can still be deferred.
   void CheckOutcome(uint64_t row_count);
@@ -64,6 +64,8 @@ class DeferredStatements {
   static std::vector<std::vector<Entry>>& GetSpareEntries();
 
   bool TryAddStatement(SessionPortal& portal);
+  // For the last statement, without the parameters' values.
+  Entry& AddEntry(SessionPortal& portal);
   // Throws 40001 if the statement's name now means another table, or if `is_deferred` but its plan cannot be deferred.
   static void CheckPlan(Entry& entry, bool is_deferred);
   // Throws as CheckPlan does, and 40001 unless the statement writes one row.
@@ -77,7 +79,7 @@ class DeferredStatements {
   TransactionBlock& block_;
   StatementPreparer& preparer_;
   // Taken from GetSpareEntries for the first statement. Those from `entry_count_` on only keep their capacity. The last
-  // statement has none before StoreStatement.
+  // statement has none before AddEntry.
   std::vector<Entry> entries_;
   size_t entry_count_ = 0;
   size_t parameter_bytes_ = 0;

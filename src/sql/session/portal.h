@@ -39,6 +39,11 @@ class SessionPortal final
   SessionPortal& operator=(const SessionPortal&) = delete;
 
   std::span<Value> GetParameters() override { return std::span(parameters_).first(parameter_count_); }
+  // Leaves the portal without parameters. The values keep their addresses, and `target` gives its capacity in return.
+  void MoveParameters(Row& target) {
+    parameters_.swap(target);
+    parameter_count_ = 0;
+  }
   [[nodiscard]] bool IsOpen() const override { return state_ != State::kClosed; }
 
   void BindStatement(const StatementPointer& statement);
