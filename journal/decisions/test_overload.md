@@ -56,3 +56,13 @@ etcd majority, a deposed writer or an unreachable copy, and all passed at a lowe
 `test_storage_faults.py` that require a load without failures were five of them. So the budget matters more than any one limit.
 
 The whole queue has not been timed on an idle machine since. From the weights, it should take about 650 s.
+
+## Two later failures on an overloaded machine
+
+**`test_writer_that_outlives_the_restore_leaves_the_prefix_usable`: the writer restarted.** The test stops every storage node for seconds. If etcd also stalls for 2.5 s, the writer
+[steps down](../../docs/protocol.md), as it should, and cannot open the restored volume. The test passed 25 of 25 runs at load averages of 90 to 165. With two clusters confined to one
+busy core, etcd lost its majority and a writer logged that reason. Pausing etcd for 3.5 s beside stopped nodes gave the same, and 1.5 s did not. The original failure's log was not kept, so
+this is its likely cause. Nothing was changed: staying the writer while connections are refused would also keep one that a firewall has cut off.
+
+**`queries/planning_of_long_key_list_ignores_timeout`** took 6.1 s of its 6 s at a load average near 200. It needs about 1.5 s of CPU time, over 70% of it in libpg_query's packing and
+unpacking of the parse tree, which cannot be interrupted. Nothing was changed.

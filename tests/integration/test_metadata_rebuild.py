@@ -13,9 +13,12 @@ from harness.cluster_directory import ClusterDirectory
 
 
 def wait_for_mirrored_user(cluster, name, is_present):
+    # The list of recent changes keeps the name of a removed user, without this prefix.
+    key = f"/hexad/users/{name}".encode()
+
     def is_mirrored():
         files = [cluster.directory / node / "data/mirrored_records" for node in cluster.list_names("storage")]
-        return all(file.exists() and (name.encode() in file.read_bytes()) == is_present for file in files)
+        return all(file.exists() and (key in file.read_bytes()) == is_present for file in files)
 
     wait_until(is_mirrored, "the nodes have the current users")
 

@@ -196,6 +196,25 @@ TEST_P(RebuildTest, KeepsUsersAndRevocationsThroughRepeatedRebuilds) {
   });
 }
 
+TEST_P(RebuildTest, MirrorsTheRemovalOfAUserThatExistedOnlyBetweenTwoRounds) {
+  RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
+    metadata::KeyValueStore& etcd = scenario.GetSimulator().GetKeyValueStore().GetDirectClient();
+    Network& network = scenario.GetSimulator().GetTestMachine().GetEnvironment().GetNetwork();
+    // The volume stops growing, which would also change the records.
+    Sleep(5s);
+    pb::User user;
+    user.set_name("ada");
+    ASSERT_TRUE(scenario.GetStore().CreateUser(user, kNoDeadline).ok());
+    ASSERT_EQ(metadata::MirrorRecords(network, etcd, 5s), absl::OkStatus());
+    // As by a command that ends before it reaches the nodes.
+    ASSERT_TRUE(scenario.GetStore().RemoveUser("ada", kNoDeadline).ok());
+    Sleep(2s);
+    rebuild_operator.DestroyEtcd();
+    ASSERT_EQ(rebuild_operator.RunRebuild({}).status(), absl::OkStatus());
+    EXPECT_THAT(scenario.GetStore().ListUsers(kNoDeadline).value(), testing::IsEmpty());
+  });
+}
+
 TEST_P(RebuildTest, KeepsAChangeOfUsersOnceItIsMirrored) {
   configuration.node_counts = {2, 2, 2};
   RunScript([](Scenario& scenario, RebuildOperator& rebuild_operator) {
