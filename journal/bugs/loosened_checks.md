@@ -12,7 +12,7 @@
 | `test_data_ten_times_larger_than_cache` | One load connection | Both one and eight. The limit of 120 MiB was set when the loader had one, and that case keeps it (110 MiB seen). Eight have the same limit, as an expected failure. Capping `total_transaction_memory` at 32 MiB did not help: they then took 136 and 166 MiB. What holds that memory was not traced |
 | `integration/test_old_disks.py` | Refused writes for 180 s | That no update is refused. The test had paused two nodes while two were down, so a refusal was right. It now takes the snapshots first |
 | `test_failed_first_starts_can_be_repeated` | One order of failures, fixed by a barrier | Any order, in a second test that restarts members as a service manager does. The original started them one at a time, which cannot found etcd since that takes a majority |
-| `ReadsSurviveTheStallOfEachRelay` | A read of 700 ms | The same: [still open](#reads-behind-a-stalled-relay) |
+| `ReadsSurviveTheStallOfEachRelay` | A read of 700 ms | The same: [fixed later](#reads-behind-a-stalled-relay) |
 | `fill_disk` in the promise check | An exit of the node | No exit. A run with 14 full disks had none |
 | `recover_from_damage` in the promise check | No `verify` after two scenarios | A `verify` after every recovery from damage |
 | `verify_volume` in the promise check | "snapshot too old" ended its retries under load | A verification that completes, and one that passes after a report of corrupted files |
@@ -66,7 +66,7 @@ nodes that had not yet answered the writer, 57 ms after it had opened.
 
 The test allowed 1.5 s when it was written, and 700 ms later. Reads without a fault have 200 ms. A stalled relay exhausts the budget of hedges,
 so a hedge waits 16 times as long. Capping that delay at 150 ms passes the 200 ms. It was not kept: the long delay is what stops a general
-slowdown from multiplying the requests. A fix has to tell a silent relay from slow nodes. [A later attempt](../decisions/slow_copies.md#what-failed) broke P6. `KnownIssue.StalledRelayDelaysReads` has the limit of 200 ms.
+slowdown from multiplying the requests. A fix has to tell a silent relay from slow nodes. [A later attempt](../decisions/slow_copies.md#what-failed) broke P6. `KnownIssue.StalledRelayDelaysReads` had the limit of 200 ms, until [the fix](stalled_relay_delays_reads.md).
 
 ## Unreliable tests
 

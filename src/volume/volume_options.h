@@ -70,6 +70,8 @@ struct VolumeOptions {
   size_t min_relayed_node_count = 100;
   // The controller keeps a segment's copies in different groups only for the default.
   size_t relay_groups_per_site = kRelayGroupsPerSite;
+  // With fewer read requests in flight, packets are no limit: a batch of reads leaves at once, and takes no relay.
+  size_t min_paced_request_count = 8;
 
   // Hundreds of concurrent TLS handshakes would all exceed `silence_timeout`, and be repeated indefinitely.
   size_t max_connection_attempts_per_site = 32;

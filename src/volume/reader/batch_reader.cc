@@ -19,9 +19,7 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr int kMaxAttemptCount = 3;
 // That fallback costs far more than a batched read, so a general slowdown must not lead to it.
 constexpr Duration kLastAttemptTimeout = 1s;
-// With fewer requests in flight, packets are no limit, and a batch leaves at once.
-constexpr size_t kMinPacedRequestCount = 8;
-// Otherwise the interval follows the latency, so that a congested network gets fewer packets.
+// Under load the interval follows the latency, so that a congested network gets fewer packets.
 constexpr int kBatchesPerRoundTrip = 5;
 constexpr Duration kMinBatchInterval = 250us;
 constexpr Duration kMaxBatchInterval = 2ms;
@@ -66,7 +64,6 @@ struct BatchReader::Request {
   int earlier_attempt_count = 0;
   Lsn snapshot;
   TimePoint start_time;
-  bool is_relayed = false;
   bool is_overdue = false;
   // Whichever is set first has passed the unanswered reads on.
   bool is_hedged = false;
@@ -144,10 +141,10 @@ void BatchReader::Run() {
       continue;
     }
     // A lone read takes no extra hop.
-    const bool uses_relays = is_paced && state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count;
+    const bool uses_relays = is_paced && HasRelays();
     const Duration message_interval = SendBatch(reads, uses_relays);
     std::unique_lock lock = LockWithSpinning(mutex_);
-    is_paced = selector_.GetOutstandingCount() >= kMinPacedRequestCount;
+    is_paced = selector_.GetOutstandingCount() >= state_.options.min_paced_request_count;
     const Duration latency = selector_.GetMedianLatency();
     const Duration wide_interval =
         uses_relays ? std::clamp(latency / 2, message_interval, kMaxIntervalFactor * message_interval)
@@ -167,6 +164,7 @@ void BatchReader::Run() {
 
 TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
   const TimePoint now = GetTime();
+  const bool has_relays = HasRelays();
   const std::unique_lock lock = LockWithSpinning(mutex_);
   auto entry = sent_requests_.begin();
   for (; entry != sent_requests_.end(); entry = sent_requests_.erase(entry)) {
@@ -181,7 +179,7 @@ TimePoint BatchReader::CollectOverdueReads(std::vector<Read>& reads) {
     const RequestPointer request = pointer.lock();
     if (request == nullptr || request->is_finished) return true;
     const bool is_last_attempt = request->earlier_attempt_count == kMaxAttemptCount - 1;
-    if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay(request->is_relayed) &&
+    if (!is_last_attempt && now < request->start_time + selector_.GetMaxHedgeDelay(has_relays) &&
         !selector_.MayHedge(*request->node)) {
       return false;
     }
@@ -340,7 +338,6 @@ Duration BatchReader::SendBatch(std::vector<Read>& reads, bool uses_relays) {
 void BatchReader::SendRequest(const RequestPointer& request, Lsn snapshot, bool is_relayed) {
   counters_.request_count += request->reads.size();
   request->snapshot = snapshot;
-  request->is_relayed = is_relayed;
   request->start_time = GetTime();
   std::unique_lock lock = LockWithSpinning(mutex_);
   selector_.StartRequest(*request->node, request->IsProbe() ? 0 : request->reads.size(), request->start_time);

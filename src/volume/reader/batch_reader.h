@@ -73,6 +73,9 @@ class BatchReader {
     std::vector<Read> unqueued_reads;
   };
 
+  [[nodiscard]] bool HasRelays() const {
+    return state_.topology.GetNodeCount() >= state_.options.min_relayed_node_count;
+  }
   Caller& GetCurrentCaller();
   // Leaves `reads` empty.
   void QueueReads(std::vector<Read>& reads);

@@ -29,8 +29,8 @@ constexpr double kMinProbeBudget = -32;
 // A request that is slower than both this delay and this multiple of the median is hedged even beyond the budget.
 constexpr Duration kStalledNodeDelay = 300ms;
 constexpr int kStalledNodeFactor = 32;
-// The same through a relay, whose stall alone can exhaust the budget.
-constexpr Duration kStalledRelayDelay = 80ms;
+// The same in a cluster with relays, where one stall can exhaust the budget.
+constexpr Duration kStalledRelayDelay = 120ms;
 constexpr int kStalledRelayFactor = 8;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
@@ -148,8 +148,8 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
 }
 
 // The late replies of one stalled node raise `hedge_delay_`, and only a general slowdown raises the median.
-Duration CopySelector::GetMaxHedgeDelay(bool is_relayed) const {
-  return std::min(GetHedgeDelay(2), is_relayed ? std::max(kStalledRelayDelay, kStalledRelayFactor * median_latency_)
+Duration CopySelector::GetMaxHedgeDelay(bool has_relays) const {
+  return std::min(GetHedgeDelay(2), has_relays ? std::max(kStalledRelayDelay, kStalledRelayFactor * median_latency_)
                                                : std::max(kStalledNodeDelay, kStalledNodeFactor * median_latency_));
 }
 

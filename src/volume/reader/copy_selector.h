@@ -44,7 +44,7 @@ class CopySelector {
   [[nodiscard]] Duration GetHedgeDelay(int earlier_request_count) const;
   [[nodiscard]] Duration GetRelayedHedgeDelay() const { return relayed_hedge_delay_; }
   // How long a request waits for its hedge while MayHedge is false.
-  [[nodiscard]] Duration GetMaxHedgeDelay(bool is_relayed = false) const;
+  [[nodiscard]] Duration GetMaxHedgeDelay(bool has_relays = false) const;
   [[nodiscard]] bool HasHedgeBudget() const { return hedge_budget_ >= 0; }
   // True within the budget, and if the last request to `node` has failed, as a delay is then no general slowdown.
   [[nodiscard]] bool MayHedge(const Node& node);

@@ -191,6 +191,7 @@ ClusterConfiguration DrawConfiguration(Random& random) {
   volume.mark_interval = random.DrawChoice<Duration>({2ms, 50ms, 50ms, 200ms});
   // Derived, so that each seed keeps its other draws.
   if (volume.relay_groups_per_site == 1) volume.data_frame_spacing = 15ms;
+  if (volume.min_relayed_node_count == 0 && volume.max_cut_count == 2) volume.min_paced_request_count = 1;
   volume.max_undistributed_bytes = random.DrawChoice({32 * kKiB, 2048 * kKiB});
   if (random.DrawBoolean()) DrawDeltaOptions(random, configuration.storage);
   volume.uses_distributors = random.DrawBoolean(0.8);

@@ -17,10 +17,6 @@ hexad_add_test(volume_test
     writer/durability_tracker_test.cc
     writer/read_point_test.cc
   LIBRARIES hexad_simulation hexad_volume)
-# Expected to fail, in just this way.
-add_test(NAME KnownIssue.StalledRelayDelaysReads
-  COMMAND volume_test --gtest_also_run_disabled_tests --gtest_filter=*StalledRelayDelaysNoRead)
-set_tests_properties(KnownIssue.StalledRelayDelaysReads PROPERTIES PASS_REGULAR_EXPRESSION "a read is pending after 200 ms")
 
 add_executable(embedding_host embedding_host.cc)
 target_link_libraries(embedding_host PRIVATE hexad_volume)

@@ -140,7 +140,9 @@ class BatchReaderTest : public testing::Test {
     const size_t request_index = requests.size();
     ReceivedRequest& received = requests.emplace_back(node, Lsn::FromValue(request.snapshot_lsn()));
     std::string operations;
-    AppendInsertCells(operations, 0, std::vector<std::string_view>{"\2g hidden", "\6key value"});
+    AppendInsertCells(
+        operations, 0,
+        std::vector<std::string_view>{"\2g a hidden cell that is larger than a known key", "\6key value"});
     for (std::string_view input = request.reads(); !input.empty();) {
       const std::optional<BatchedRead> read = ConsumeRead(input);
       if (!read) return absl::InvalidArgumentError("a read is malformed");
@@ -317,14 +319,7 @@ TEST_F(BatchReaderTest, SmallClusterUsesNoRelays) {
   });
 }
 
-TEST_F(BatchReaderTest, ReadsSurviveTheStallOfEachRelay) {
-  options.min_relayed_node_count = 0;
-  // Hedges exceed their budget and wait 16 times as long, so a read may wait for the relay's timeout of 500 ms.
-  RunTest(ServeReadSlowly, [&] { StallEachNode(700ms); });
-}
-
-// A known issue: see journal/bugs/loosened_checks.md.
-TEST_F(BatchReaderTest, DISABLED_StalledRelayDelaysNoRead) {
+TEST_F(BatchReaderTest, StalledRelayDelaysNoRead) {
   options.min_relayed_node_count = 0;
   RunTest(ServeReadSlowly, [&] { StallEachNode(200ms); });
 }

@@ -130,7 +130,9 @@ class SlowNodesTest : public testing::Test {
   // A page's version is its index.
   static absl::Status HandleRequest(const pb::ReadBatchRequest& request, pb::ReadBatchReply& reply) {
     std::string operations;
-    AppendInsertCells(operations, 0, std::vector<std::string_view>{"\2g hidden", "\6key value"});
+    AppendInsertCells(
+        operations, 0,
+        std::vector<std::string_view>{"\2g a hidden cell that is larger than a known key", "\6key value"});
     Page page{.lsn = kSnapshot};
     EXPECT_TRUE(ApplyOperations(operations, page));
     size_t read_count = 0;
