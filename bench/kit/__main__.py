@@ -13,7 +13,9 @@ from .bundle import create_bundle, has_proxy_command
 from .client_group import join_client_group
 from .host import FLOOR, POSTGRES, HostRunner, raise_descriptor_limit
 from .layout import LAYOUT_FILE, KitError, Layout, load_layout, parse_hosts
+from .link_limit import add_link_command, run_link_command
 from .measurement import RunOptions, format_summary, measure_scenario
+from .repair import add_repair_commands, run_fill_command, run_repair_command
 from .sampler import record_samples
 from .scenarios import SCENARIOS
 from .table_workloads import add_workload_commands, run_workload_command
@@ -98,6 +100,8 @@ def create_host_parser(layout: Layout) -> argparse.ArgumentParser:
     measure.add_argument("--output", type=Path, help="a JSON file for all figures of every run")
     add_workload_commands(commands, layout)
     add_application_command(commands, layout)
+    add_repair_commands(commands, layout)
+    add_link_command(commands)
     return parser
 
 
@@ -127,6 +131,15 @@ def run_host_command(bundle: Path) -> None:
         return
     if arguments.command == "application":
         run_application_command(bundle, layout, arguments)
+        return
+    if arguments.command == "fill":
+        run_fill_command(bundle, arguments)
+        return
+    if arguments.command == "repair":
+        run_repair_command(bundle, layout, arguments)
+        return
+    if arguments.command == "links":
+        run_link_command(layout, arguments)
         return
     if arguments.command == "breakdown":
         print(format_breakdown(layout, json.loads(arguments.results.read_text()), load_samples(arguments.samples)))

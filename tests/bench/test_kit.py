@@ -115,6 +115,36 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         assert str(directory) not in " ".join(process.info["cmdline"] or [])
 
 
+def test_repair_reports_every_copy_of_the_killed_node(readable_directory):
+    directory = readable_directory
+    subnet = f"127.{random.randrange(2, 100)}.{random.randrange(256)}"
+    placements = ["a writer", *(f"{site} storage" for site in "aabbbcc")]
+    hosts = {f"{subnet}.{index}": placement for index, placement in enumerate(placements, 1)}
+    assert create_bundle("".join(f"{address} {text}\n" for address, text in hosts.items()), directory).returncode == 0
+
+    def run_kit(*arguments):
+        result = subprocess.run([directory / "bundle/run", *arguments], capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    def run_on_all_hosts(create_arguments):
+        with ThreadPoolExecutor(len(hosts)) as executor:
+            return "".join(executor.map(lambda address: run_kit(*create_arguments(address)), hosts))
+
+    failed_host = f"{subnet}.6"
+    try:
+        run_on_all_hosts(lambda address: ("start", address, directory / address, "--system=hexad"))
+        subprocess.run([directory / "bundle/bin/hexad-hexad", "status", "--wait=120",
+                        f"--dir={directory}/bundle/clusters/hexad"], check=True)
+        run_kit("fill", "--mib=8", "--connections=2")
+        run_kit("repair", failed_host, directory / failed_host, f"--output={directory}/repair.json")
+    finally:
+        run_on_all_hosts(lambda address: ("stop", address, directory / address, "--erase", "--system=hexad"))
+    copies = json.loads((directory / "repair.json").read_text())["copies"].values()
+    assert len(copies) >= 4
+    assert all(copy["node"] in ("storage-b1", "storage-b2") and copy["placed_s"] <= copy["voting_s"] for copy in copies)
+
+
 @pytest.mark.parametrize("hosts_text, expected_message", [
     ("h1 a writer\nh2 a disk\n", "hosts:2: expected ADDRESS SITE"),
     ("h1 a writer\nH1 a storage\n", "hosts:2: host h1 is listed twice"),
