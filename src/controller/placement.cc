@@ -1,12 +1,10 @@
 #include "controller/placement.h"
 
 #include <algorithm>
-#include <bitset>
 #include <limits>
 #include <tuple>
 
 #include "controller/learner_space.h"
-#include "rpc/relay_format.h"
 
 namespace hexad::controller {
 namespace {
@@ -142,7 +140,11 @@ void Placement::SummarizeSite(SiteCandidates& site) const {
   double copy_count = 0;
   double capacity = 0;
   site.min_target_load = std::numeric_limits<double>::infinity();
+  site.min_incoming_bytes = std::numeric_limits<uint64_t>::max();
   for (const Candidate& candidate : site.candidates) {
+    if (candidate.tier <= Tier::kLowOnSpace) {
+      site.min_incoming_bytes = std::min(site.min_incoming_bytes, candidate.incoming_bytes);
+    }
     if (candidate.is_stable) {
       copy_count += candidate.full_count;
       capacity += candidate.relative_capacity;
@@ -193,9 +195,7 @@ bool Placement::IsEligible(const Candidate& candidate, Purpose purpose, const Co
          candidate.tier <= (IsRepair(purpose) ? Tier::kCrashLooping : Tier::kLowOnSpace);
 }
 
-Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
-                                                 bool needs_stable_node, const Constraints& constraints) {
-  const uint64_t copy_bytes = constraints.copy_bytes;
+std::bitset<kRelayGroupsPerSite> Placement::GetOccupiedGroups(const SiteCandidates& site, NodeList occupied) {
   std::bitset<kRelayGroupsPerSite> occupied_groups;
   if (site.candidates.size() >= kMinRelayedSiteNodeCount) {
     for (const Node* node : occupied) {
@@ -204,6 +204,13 @@ Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose p
       }
     }
   }
+  return occupied_groups;
+}
+
+Placement::Candidate* Placement::ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied,
+                                                 bool needs_stable_node, const Constraints& constraints) {
+  const uint64_t copy_bytes = constraints.copy_bytes;
+  const std::bitset<kRelayGroupsPerSite> occupied_groups = GetOccupiedGroups(site, occupied);
   const auto get_rank = [&](const Candidate& candidate) {
     const bool is_unsuitable = NeedsTransfer(purpose) && !candidate.CanHoldCopy(purpose, copy_bytes);
     const bool lacks_margin = purpose == Purpose::kUrgentRepair && !candidate.HasSpace(Purpose::kRepair, copy_bytes);
@@ -308,6 +315,39 @@ std::optional<pb::Copy> Placement::PlaceForRelocation(const Node& source_node, P
   pb::Copy copy = CreateCopy(*target, purpose, constraints.copy_bytes);
   SummarizeSite(site);
   return copy;
+}
+
+std::optional<pb::Copy> Placement::PlaceInShorterQueue(const Node& source_node, TimePoint start_time, NodeList occupied,
+                                                       const Constraints& constraints) {
+  const auto entry = candidates_.find(&source_node);
+  if (entry == candidates_.end()) return std::nullopt;
+  Candidate& source = *entry->second;
+  SiteCandidates& site = sites_[source_node.record.site()];
+  const uint64_t copy_bytes = constraints.copy_bytes;
+  // Each move brings the two queues closer, so no learner moves back unless the nodes' progress differs.
+  const uint64_t min_difference_bytes = copy_bytes + copy_bytes / 2 + 1;
+  if (source.incoming_bytes < min_difference_bytes) return std::nullopt;
+  const uint64_t max_incoming_bytes = source.incoming_bytes - min_difference_bytes;
+  if (site.min_incoming_bytes > max_incoming_bytes) return std::nullopt;
+
+  const std::bitset<kRelayGroupsPerSite> occupied_groups = GetOccupiedGroups(site, occupied);
+  Candidate* target = nullptr;
+  for (Candidate& candidate : site.candidates) {
+    if (candidate.incoming_bytes <= max_incoming_bytes && candidate.tier <= std::min(source.tier, Tier::kLowOnSpace) &&
+        candidate.HasProvenDisk() && (target == nullptr || candidate.incoming_bytes < target->incoming_bytes) &&
+        candidate.node->liveness_since <= start_time &&
+        candidate.node->fill_progress.GetLastProgressTime() > start_time &&
+        (candidate.relay_group == source.relay_group || !occupied_groups.test(candidate.relay_group)) &&
+        candidate.CanHoldCopy(Purpose::kRepair, copy_bytes) && candidate.GetDefectRank(constraints) == DefectRank() &&
+        std::ranges::find(occupied, candidate.node) == occupied.end()) {
+      target = &candidate;
+    }
+  }
+  if (target == nullptr) return std::nullopt;
+  --source.full_count;
+  --source.incoming_count;
+  source.incoming_bytes -= copy_bytes;
+  return CreateCopy(*target, Purpose::kRepair, copy_bytes);
 }
 
 bool Placement::LacksSpace(const std::string& site, Purpose purpose, NodeList occupied, uint64_t copy_bytes) const {

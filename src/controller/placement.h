@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <random>
@@ -11,6 +12,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "controller/cluster_state.h"
 #include "controller/controller_options.h"
+#include "rpc/relay_format.h"
 
 namespace hexad::controller {
 
@@ -60,6 +62,11 @@ class Placement {
                                              const Constraints& constraints);
   // Returns a replacement for a full copy on `source`, if moving it improves the balance of its site.
   std::optional<pb::Copy> PlaceForBalance(const Node& source, NodeList occupied, uint64_t copy_bytes);
+  // Returns a replacement for a learner that has waited on `source` since `start_time`, if a node in no worse a Tier
+  // would have less to fetch with it than `source` has. Since `start_time`, that node must have stayed up and have
+  // fetched something: a faulty one has a short queue too.
+  std::optional<pb::Copy> PlaceInShorterQueue(const Node& source, TimePoint start_time, NodeList occupied,
+                                              const Constraints& constraints);
   // True if `site` has free nodes, and none of them has the space that kRepair or kMove needs for `copy_bytes`.
   [[nodiscard]] bool LacksSpace(const std::string& site, Purpose purpose, NodeList occupied, uint64_t copy_bytes) const;
   // The nodes of `site` that could take a copy now.
@@ -136,6 +143,8 @@ class Placement {
     double mean_load = 0;
     // A lower bound on the load of the candidates that can receive a move.
     double min_target_load = 0;
+    // Over the candidates up to kLowOnSpace, as of the snapshot.
+    uint64_t min_incoming_bytes = 0;
   };
 
   void CountCopies(const ClusterState& state, const Segment& segment);
@@ -144,6 +153,8 @@ class Placement {
   void SummarizeSite(SiteCandidates& site) const;
   [[nodiscard]] bool CanReceiveMove(const Candidate& candidate, Purpose purpose) const;
   [[nodiscard]] bool IsEligible(const Candidate& candidate, Purpose purpose, const Constraints& constraints) const;
+  // None in a site that is too small for relays.
+  static std::bitset<kRelayGroupsPerSite> GetOccupiedGroups(const SiteCandidates& site, NodeList occupied);
   Candidate* ChooseCandidate(SiteCandidates& site, Purpose purpose, NodeList occupied, bool needs_stable_node,
                              const Constraints& constraints);
   pb::Copy CreateCopyOnNode(const pb::NodeRecord& record, bool is_log_only);

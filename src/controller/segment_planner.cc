@@ -316,7 +316,7 @@ void SegmentPlanner::AdvanceOperation(const std::string& site, Operation& operat
   const Member& learner = GetMember(target);
   const bool has_defect = learner.node->IsImpaired() || learner.node->record.is_draining() || (target & expired_) != 0;
   const bool is_stalled = HasMissedDeadline(operation, learner);
-  if (!has_defect && !is_stalled) return;
+  if (!has_defect && !is_stalled) return MoveQueuedLearner(operation, target);
   Placement::Constraints constraints = GetConstraints(operation);
   if (is_stalled) constraints.stalled_nodes.push_back(learner.copy->node());
   // The node of a failed voter may be a better one.
@@ -325,6 +325,29 @@ void SegmentPlanner::AdvanceOperation(const std::string& site, Operation& operat
   RecordProbe("controller.relocate_learner");
   edit_.dropped_learners |= target;
   if (is_stalled) AddStalledNode(learner.copy->node(), operation.record);
+}
+
+void SegmentPlanner::MoveQueuedLearner(const Operation& operation, MemberSet target) {
+  const Member& learner = GetMember(target);
+  const TimePoint start_time = segment_.learner_start_times.at(learner.copy->id());
+  // Other operations are limited by `max_moves_per_node`. A shorter wait costs less than a new membership.
+  if (operation.priority < Replacement::REPLACE_FAILED || learner.health != CopyHealth::kFilling ||
+      context_.now - start_time < context_.options.node_timeout || !CanAddLearner()) {
+    return;
+  }
+  const pb::NodeStatus& status = learner.node->status;
+  const bool is_running =
+      std::ranges::count(status.transfers(), segment_.membership.segment(), &pb::NodeStatus::Transfer::segment) > 0;
+  const ptrdiff_t filling_count = std::ranges::count(status.copies(), pb::COPY_FILLING, &pb::CopyStatus::state);
+  // A move discards what the learner has fetched, so those that wait go first, and none after a quarter.
+  if (status.transfers().empty() || (is_running && filling_count > status.transfers_size())) return;
+  const Placement::Constraints constraints = GetConstraints(operation);
+  if (EstimateRemainingBytes(segment_, learner, constraints.copy_bytes) <= constraints.copy_bytes / 4 * 3) return;
+  if (auto copy = context_.placement.PlaceInShorterQueue(*learner.node, start_time, occupied_, constraints)) {
+    RecordProbe("controller.move_queued_learner");
+    AddLearner(*std::move(copy));
+    edit_.dropped_learners |= target;
+  }
 }
 
 bool SegmentPlanner::HasMissedDeadline(const Operation& operation, const Member& learner) const {

@@ -65,6 +65,9 @@ class SegmentPlanner {
   bool StartOperation(const std::string& site, Operation& operation, bool may_evict);
   // Promotes `target`, or replaces it if it has missed its progress deadline or its node has a defect.
   void AdvanceOperation(const std::string& site, Operation& operation, MemberSet target);
+  // Replaces `target` if its node's other transfers delay it, and another node would fill it earlier. Nodes
+  // differ in speed, and copies in size. See journal/decisions/repair_at_size.md.
+  void MoveQueuedLearner(const Operation& operation, MemberSet target);
   [[nodiscard]] bool HasMissedDeadline(const Operation& operation, const Member& learner) const;
   // Adds a learner in place of a full copy on `source`, if a better node is free. Otherwise returns false, and with
   // `may_evict` removes a log-only copy from such a node.

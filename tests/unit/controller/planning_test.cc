@@ -471,6 +471,54 @@ TEST_F(StalledLearnerTest, MovesIfItsTransfersRepeatTheSamePages) {
   EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
 }
 
+// b3 also has the learner of segment 1, and transfers that first. The replacement of b2 is due.
+class QueuedLearnerTest : public StalledLearnerTest {
+ protected:
+  QueuedLearnerTest() {
+    options_.repair.replacement_delay = options_.repair.site_return_delay = 0s;
+    pb::Membership membership = state_.GetSegment(0).membership;
+    membership.set_segment(1);
+    ApplyView({.memberships = {membership}});
+    const Names nodes = {"a1", "a2", "b1", "c1", "c2", "b3"};
+    ReportLearnerSpace(nodes, 5000);
+    for (const std::string& node : nodes) {
+      pb::NodeStatus status = state_.GetNodes().at(node).status;
+      if (node == "b3") {
+        status.mutable_copies(0)->set_size_bytes(0);
+        status.add_transfers()->set_segment(1);
+        status.mutable_transfers(0)->set_total_bytes(1000);
+      }
+      *status.add_copies() = pb::CopyStatus(status.copies(0));
+      status.mutable_copies(1)->set_segment(1);
+      state_.RecordReply(node, status, now_, now_);
+    }
+  }
+
+  void ReportFetch(const std::string& node) {
+    pb::NodeStatus status = state_.GetNodes().at(node).status;
+    status.add_copies()->set_fetch_progress_count(1);
+    state_.RecordReply(node, status, now_, now_);
+  }
+};
+
+TEST_F(QueuedLearnerTest, MovesToIdleNodeThatHasFetchedAfterNodeTimeout) {
+  RepeatLearnerReply(1s);
+  ReportFetch("b4");
+  EXPECT_FALSE(Plan());
+  RepeatLearnerReply(1s);
+  EXPECT_THAT(PlanLearners(), ElementsAre("b4"));
+  RepeatLearnerReply(1s, [](pb::NodeStatus& status) { status.mutable_transfers(0)->set_copied_bytes(600); });
+  EXPECT_FALSE(Plan());
+}
+
+TEST_F(QueuedLearnerTest, StaysIfIdleNodeHasFetchedNothingOrHasBeenDown) {
+  RepeatLearnerReply(3s);
+  EXPECT_FALSE(Plan());
+  Kill("b4");
+  ReportFetch("b4");
+  EXPECT_FALSE(Plan());
+}
+
 TEST_F(StalledLearnerTest, StaysWhileItsNodeFetchesChunks) {
   RepeatLearnerReply(2 * options_.repair.stall_timeout, [](pb::NodeStatus& status) {
     status.mutable_copies(0)->set_fetch_progress_count(status.copies(0).fetch_progress_count() + 1);
