@@ -89,7 +89,7 @@ bool PageFileWriter::AddImage(std::string_view image) {
   if (output.GetSize() >= options_.max_page_file_bytes) {
     AppendIndex(output);
     WriteBlocks(output);
-  } else if (output.buffer.size() >= options_.background_write_bytes) {
+  } else if (output.buffer.size() >= resources_.write_size_factor * options_.background_write_bytes) {
     WriteBlocks(output);
   }
   return true;
@@ -111,7 +111,7 @@ void PageFileWriter::WriteBlocks(Output& output) {
   const AlignedBuffer blocks = std::exchange(output.buffer, {});
   const size_t size = RoundDownToBlock(blocks.size());
   if (output.contents.record.image_count() == 0) {
-    output.buffer.reserve(options_.background_write_bytes + kMaxPageImageBytes);
+    output.buffer.reserve(resources_.write_size_factor * options_.background_write_bytes + kMaxPageImageBytes);
   }
   output.buffer.append(blocks, size);
   const WriteRequest request{std::exchange(output.buffer_offset, output.buffer_offset + size), {blocks.data(), size}};

@@ -57,6 +57,8 @@ struct PageWriteResources {
   size_t writer_count = 1;
   // Reserves each file's blocks first. A direct write that extends a file excludes all others on ext4 and XFS.
   bool preallocates = false;
+  // Multiplies StorageOptions::background_write_bytes.
+  size_t write_size_factor = 1;
 };
 
 // Writes images to new files, sequentially and in small pieces. The fibers of one loop may share it. Every method

@@ -6,6 +6,12 @@
 #include "storage/pages/page_image.h"
 
 namespace hexad::storage {
+namespace {
+
+// While the volume is not committing, no WAL write waits behind a page write.
+constexpr size_t kUnloadedWriteSizeFactor = 4;
+
+}  // namespace
 
 absl::StatusOr<std::vector<std::string_view>> ImageBatch::ListImages(uint32_t segment) const {
   std::vector<std::string_view> images;
@@ -20,14 +26,18 @@ absl::StatusOr<std::vector<std::string_view>> ImageBatch::ListImages(uint32_t se
   return MakeError(absl::StatusCode::kDataLoss, "{} bytes follow the page images of segment {}", rest.size(), segment);
 }
 
-PageImport::PageImport(CopyStore& store, const SegmentCopy& copy, std::span<EventLoop* const> loops, SpaceUse space_use)
+PageImport::PageImport(CopyStore& store, const SegmentCopy& copy, std::span<EventLoop* const> loops, SpaceUse space_use,
+                       bool is_large)
     : copy_(copy), loops_(loops) {
   DiskSpaceMonitor& space = store.GetDiskSpace();
   // The monitor does not count the unwritten part of a file until it measures the disk again.
   const uint64_t allocated_bytes = loops.size() * store.GetOptions().max_page_file_bytes;
-  const bool preallocates = loops.size() > 1 && space.HasSpace(SpaceUse::kOptionalCopy, 4 * allocated_bytes);
+  const bool preallocates =
+      (loops.size() > 1 || is_large) && space.HasSpace(SpaceUse::kOptionalCopy, 4 * allocated_bytes);
+  const size_t write_size_factor = is_large && !store.GetEpochs().IsVolumeCommitting() ? kUnloadedWriteSizeFactor : 1;
   for (size_t index = 0; index < loops.size(); ++index) {
-    const PageWriteResources resources{store.GetOpenFiles(), space, space_use, index, loops.size(), preallocates};
+    const PageWriteResources resources{store.GetOpenFiles(), space,        space_use,        index,
+                                       loops.size(),         preallocates, write_size_factor};
     writers_.emplace_back(store.GetEnvironment(), store.GetOptions(), resources, copy.id,
                           copy.pages.GetNextFileNumber());
   }

@@ -14,8 +14,10 @@ namespace hexad::storage {
 // its own. The caller holds the copy's PageWriteLock. It belongs to the main loop.
 class PageImport {
  public:
-  // With several `loops`, the files are preallocated, because that much data fills them.
-  PageImport(CopyStore& store, const SegmentCopy& copy, std::span<EventLoop* const> loops, SpaceUse space_use);
+  // With several `loops` or `is_large`, the files are preallocated, because that much data fills them. With `is_large`,
+  // the writes are also larger, unless the volume is committing.
+  PageImport(CopyStore& store, const SegmentCopy& copy, std::span<EventLoop* const> loops, SpaceUse space_use,
+             bool is_large = false);
 
   // Stores every batch of `source`, which is called on `source_loop`, on the loop with `loop_index`. Returns the first
   // error. Once the disk has had no space, every call fails. Several fibers may call it at once. Suspends.

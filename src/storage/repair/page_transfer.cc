@@ -28,6 +28,10 @@ constexpr size_t kStripesPerLoop = 64;
 // For a transfer that starts while the volume is committing. With six and eight loops, the clients' p99 rose threefold
 // and eightfold, which CatchUpThrottle did not see. See journal/decisions/fast_repair.md.
 constexpr size_t kMaxLoadedLoopCount = 4;
+// A large transfer has at least this many stripes: by default 64 MiB. See journal/decisions/repair_at_size.md.
+constexpr size_t kMinLargeStripeCount = 2 * kStripesPerLoop;
+// While no commit competes with it, it has as many requests outstanding as on this many connections.
+constexpr size_t kMinUnloadedConnectionCount = 9;
 
 ChainPoint GetLowestBase(std::span<const PeerCopy> sources) {
   return std::ranges::min_element(sources, {}, &PeerCopy::GetBase)->GetBasePoint();
@@ -57,16 +61,21 @@ bool ShouldWaitForCleaning(CopyStore& store, const SegmentCopy& copy) {
 struct PageTransfer::Job {
   // The replies of one source that had pages.
   struct Speed {
-    [[nodiscard]] double GetSecondsPerByte() const { return duration / 1.0s / static_cast<double>(bytes); }
+    // The requests of one connection wait for each other.
+    [[nodiscard]] double GetSecondsPerByte() const {
+      return duration / 1.0s / static_cast<double>(bytes * request_count);
+    }
 
     Duration duration{};
     uint64_t bytes = 0;
     int reply_count = 0;
+    size_t request_count = 1;
   };
 
   SegmentCopy& copy;
   // Its stripes are those that no fiber has taken, or that were returned after a failure.
   TransferPlan plan;
+  const bool is_large = plan.stripes.size() >= kMinLargeStripeCount;
   size_t running_count = 0;
   uint64_t stored_bytes = 0;
   ConditionVariable stripe_condition;
@@ -82,8 +91,9 @@ struct PageTransfer::Job {
 // Fetches the job's stripes from one peer, one at a time. After a failure, it leaves that stripe to the other sources.
 class PageTransfer::StripeSource final : public CopySource {
  public:
-  StripeSource(PageTransfer& transfer, Job& job, const PeerCopy& source, size_t loop_index)
-      : transfer_(transfer), job_(job), source_(source), loop_index_(loop_index) {}
+  // `request_count` instances share the connection.
+  StripeSource(PageTransfer& transfer, Job& job, const PeerCopy& source, size_t loop_index, size_t request_count)
+      : transfer_(transfer), job_(job), source_(source), loop_index_(loop_index), request_count_(request_count) {}
 
   absl::StatusOr<ImageBatch> FetchImages() override {
     while (job_.copy.IsUsable() && (!job_.plan.stripes.empty() || job_.running_count > 0)) {
@@ -150,9 +160,11 @@ class PageTransfer::StripeSource final : public CopySource {
       call->reply = client.CallWithProgressTimeout<pb::FetchPagesReply>(request, timeout);
       call->finished.Notify();
     });
+    // A request waits for all earlier ones of its connection.
+    const size_t queue_factor = std::max<size_t>(request_count_ / transfer_.options_.transfer_requests_per_peer, 1);
     while (!call->finished.Wait(GetTime() + kSlowSourceCheckPeriod)) {
       if (job_.fastest_peer == nullptr || job_.fastest_peer == source_.peer.get() ||
-          GetTime() - start_time < kSlowSourceFactor * job_.fastest_stripe_duration) {
+          GetTime() - start_time < kSlowSourceFactor * queue_factor * job_.fastest_stripe_duration) {
         continue;
       }
       RecordProbe("storage.slow_source_abandoned");
@@ -168,7 +180,7 @@ class PageTransfer::StripeSource final : public CopySource {
 
   void RecordReply(Duration duration, uint64_t bytes) {
     Job::Speed& speed = job_.speeds[source_.member_index];
-    speed = {speed.duration + duration, speed.bytes + bytes, speed.reply_count + 1};
+    speed = {speed.duration + duration, speed.bytes + bytes, speed.reply_count + 1, request_count_};
     const std::chrono::duration<double> stripe_duration =
         duration * (static_cast<double>(full_stripe_bytes_) / static_cast<double>(bytes));
     if (job_.fastest_peer == nullptr || stripe_duration < job_.fastest_stripe_duration) {
@@ -181,6 +193,7 @@ class PageTransfer::StripeSource final : public CopySource {
   Job& job_;
   const PeerCopy& source_;
   const size_t loop_index_;
+  const size_t request_count_;
   const uint64_t full_stripe_bytes_ = transfer_.options_.transfer_page_count * kPageBytes;
   // Of the last stripe.
   PageIndex first_page_ = 0;
@@ -240,7 +253,8 @@ bool PageTransfer::RunTransfer(SegmentCopy& copy, std::span<const PeerCopy> sour
   // Each loop may leave a file incomplete, which a node that is short of space would have to clean.
   if (store_.GetDiskSpace().IsReclaiming()) max_loop_count = 1;
   const size_t loop_count = std::clamp<size_t>(job.plan.stripes.size() / kStripesPerLoop, 1, max_loop_count);
-  PageImport import(store_, copy, transfer_loops_.first(loop_count), GetSpaceUse(store_.GetDiskSpace(), copy));
+  PageImport import(store_, copy, transfer_loops_.first(loop_count), GetSpaceUse(store_.GetDiskSpace(), copy),
+                    job.is_large);
   // The pages supersede these chunks.
   if (store_.GetDiskSpace().IsReclaiming()) copy.chain.TrimDetachedUpTo(job.plan.new_base.lsn);
   const uint64_t stripe_bytes = options_.transfer_page_count * kPageBytes;
@@ -279,11 +293,21 @@ void PageTransfer::FetchStripes(Job& job, std::span<const PeerCopy> sources, Pag
     if (group.empty()) continue;
     // Every source gets the same number of connections, and every loop at least one.
     const size_t connection_count = (loop_count + group.size() - 1) / group.size() * group.size();
-    const size_t fiber_count = connection_count * options_.transfer_requests_per_peer;
+    size_t max_request_count = options_.transfer_requests_per_peer;
+    if (job.is_large && !store_.GetEpochs().IsVolumeCommitting()) {
+      max_request_count *= std::max<size_t>(kMinUnloadedConnectionCount / connection_count, 1);
+    }
+    const auto is_filling = [](const PeerCopy* source) { return source->description.is_node_filling(); };
+    // A node that is filling gets one request at a time. If the other sources are slow, it still supplies most pages.
+    const bool spares_filling_nodes = job.is_large && !std::ranges::all_of(group, is_filling);
+    const size_t fiber_count = connection_count * max_request_count;
     RunConcurrently(fiber_count, fiber_count, [&](size_t index) {
       const size_t connection_index = index % connection_count;
       const size_t loop_index = connection_index % loop_count;
-      StripeSource source(*this, job, *group[connection_index % group.size()], loop_index);
+      const PeerCopy* peer_copy = group[connection_index % group.size()];
+      const size_t request_count = spares_filling_nodes && is_filling(peer_copy) ? 1 : max_request_count;
+      if (index / connection_count >= request_count) return RecordProbe("storage.filling_source_spared");
+      StripeSource source(*this, job, *peer_copy, loop_index, request_count);
       import.CopyFrom(source, *EventLoop::GetCurrent(), loop_index).IgnoreError();
     });
   }

@@ -41,7 +41,11 @@ absl::Status PeerService::HandleCompareCopies(const pb::CompareCopiesRequest& re
     description.set_delta_end_lsn(chain.GetBase().GetValue());
     description.set_initialized_lsn(copy->initialized_lsn.GetValue());
     description.set_page_limit(copy->pages.GetPageLimit());
-    if (request.has_catch_up()) AddCatchUpOffer(store_, *copy, request.catch_up(), description);
+    if (!request.has_catch_up()) continue;
+    AddCatchUpOffer(store_, *copy, request.catch_up(), description);
+    description.set_is_node_filling(std::ranges::any_of(store_.GetCopies(), [](const auto& entry) {
+      return entry.second->HasPages() && entry.second->state.IsFilling();
+    }));
   }
   return absl::OkStatus();
 }

@@ -64,11 +64,11 @@ struct SlowLinkScenario {
   }
 
   // The contents do not compress.
-  RedoTransaction CreateTransaction(PageIndex page_count) {
+  RedoTransaction CreateTransaction(PageIndex page_count, SegmentId first_segment = 0) {
     RedoTransaction transaction;
     std::string contents(kContentBytes, '\0');
     for (PageIndex index = 1; index <= page_count; ++index) {
-      for (SegmentId segment = 0; segment < kSegmentCount; ++segment) {
+      for (SegmentId segment = first_segment; segment < first_segment + kSegmentCount; ++segment) {
         for (char& byte : contents) byte = static_cast<char>(cluster_->GetSimulator().GetRandom().DrawIndex(256));
         PageEngine::AddPage({segment, index}, contents, transaction);
       }
@@ -173,6 +173,13 @@ struct SlowLinkScenario {
     const std::vector<uint64_t> expected_scls = list_scls(&cluster_->GetMachine("b0"));
     return expected_scls.size() == kSegmentCount &&
            std::ranges::all_of(GetNodes({"c0", "c1"}), [&](Machine* node) { return list_scls(node) == expected_scls; });
+  }
+
+  bool HasFullVoter(const std::string& node) {
+    return std::ranges::any_of(cluster_->ReadVolume().memberships, [&](const pb::Membership& membership) {
+      return std::ranges::any_of(membership.voters(),
+                                 [&](const pb::Copy& voter) { return voter.node() == node && !voter.log_only(); });
+    });
   }
 
   uint32_t FetchLaggingCopyCount() {
@@ -342,6 +349,66 @@ TEST(TransferSlotTest, NewCopyWaitsForSlotInsteadOfFetchingLog) {
       EXPECT_TRUE(WaitUntil([&] { return scenario.HasSiteCaughtUp(); }, 30s));
     });
     return scenario.cluster_->GetSimulator().GetProbeCount("storage.full_transfer") == kSegmentCount;
+  });
+}
+
+// With site c down, node b0 loses 40 copies. One of the five nodes that replace them has a quarter of the others' rate.
+TEST_F(SlowLinkTest, QueuedLearnersLeaveSlowNode) {
+  constexpr SegmentId kTotalSegmentCount = 120;
+  constexpr PageIndex kPageCount = 32;
+  constexpr uint64_t kBytesPerSecond = 400 * kKiB;
+  // What the slow node would need for a fifth of the copies.
+  constexpr Duration kEvenShareDuration = Duration(1s) * 8 * kPageCount * kContentBytes / (kBytesPerSecond / 4);
+  configuration_.node_counts = {2, 6, 2};
+  configuration_.controller.initial_segment_count = kTotalSegmentCount;
+  // Otherwise the slow node would count as silent, and lose all its learners.
+  configuration_.controller.node_timeout = controller::ControllerOptions().node_timeout;
+  configuration_.storage.max_page_file_bytes = kPageCount * kPageBytes;
+  configuration_.storage.transfer_page_count = 2;
+  configuration_.storage.transfer_requests_per_peer = 1;
+  RunTest([&] {
+    PageEngine& writer = engines_.front();
+    for (SegmentId segment = 0; segment < kTotalSegmentCount; segment += kSegmentCount) {
+      ASSERT_EQ(writer.Commit(CreateTransaction(kPageCount, segment), 10s), absl::OkStatus());
+    }
+    std::ranges::for_each(GetNodes({"c0", "c1"}), &Machine::CutPower);
+    Sleep(5 * configuration_.storage.max_redo_age + 3s);
+    for (Machine* node : GetNodes({"b1", "b2", "b3", "b4", "b5"})) {
+      GetNetwork().LimitBandwidth({node}, node->name == "b1" ? kBytesPerSecond / 4 : kBytesPerSecond);
+    }
+    cluster_->GetMachine("b0").Kill();
+    EXPECT_TRUE(WaitUntil([&] { return !HasFullVoter("b0"); }, kEvenShareDuration * 3 / 4, 500ms));
+    EXPECT_EQ(writer.Commit(CreateTransaction(1), 10s), absl::OkStatus());
+    const uint64_t move_count = cluster_->GetSimulator().GetProbeCount("controller.move_queued_learner");
+    EXPECT_GT(move_count, 0);
+    EXPECT_LE(move_count, 15);
+  });
+}
+
+// The three surviving nodes of site b receive copies, and are each other's sources.
+TEST_F(SlowLinkTest, LargeTransfersKeepAllSourcesOfEqualSpeed) {
+  constexpr PageIndex kPageCount = 3 * kPagesPerSegment;
+  constexpr uint64_t kBytesPerSecond = 1024 * kKiB;
+  configuration_.node_counts = {2, 4, 2};
+  configuration_.controller.node_timeout = controller::ControllerOptions().node_timeout;
+  configuration_.controller.repair.extra_voters_per_site = 0;
+  configuration_.storage.max_page_file_bytes = kPagesPerSegment * kPageBytes;
+  configuration_.storage.transfer_page_count = 1;
+  RunTest([&] {
+    PageEngine& writer = engines_.front();
+    ASSERT_EQ(writer.Commit(CreateTransaction(kPageCount), 20s), absl::OkStatus());
+    std::ranges::for_each(GetNodes({"c0", "c1"}), &Machine::CutPower);
+    Sleep(5 * configuration_.storage.max_redo_age + 3s);
+    for (Machine* node : GetNodes({"b1", "b2", "b3"})) GetNetwork().LimitBandwidth({node}, kBytesPerSecond);
+    cluster_->GetMachine("b0").Kill();
+    // No node receives more than two of the four copies.
+    EXPECT_TRUE(WaitUntil([&] { return !HasFullVoter("b0"); },
+                          2s + Duration(3s) * kPageCount * kContentBytes / kBytesPerSecond, 100ms));
+    EXPECT_EQ(writer.Commit(CreateTransaction(1), 10s), absl::OkStatus());
+    EXPECT_GT(cluster_->GetSimulator().GetProbeCount("storage.filling_source_spared"), 0);
+    EXPECT_EQ(cluster_->GetSimulator().GetProbeCount("storage.slow_source_abandoned"), 0);
+    std::ranges::for_each(GetNodes({"b0", "c0", "c1"}), &Machine::Restart);
+    operator_->RequireRedundancy();
   });
 }
 
