@@ -30,6 +30,16 @@ a quarter of its time, for up to 40 ms (log nodes) or 50 ms (the writer). Each c
 
 So the collapse was not special to an outage. **Cost:** on an unlimited link, the old rules' lasting copies hid some pauses. With a site down and all hosts paused, the median was 9 ms and the p99 57 to 67; they are now 11 and 70.
 
+Real processes show both effects. They ran on a shared machine at a load average of 160 to 210, over loopback, which has no limit: a site down, the same pauses by SIGSTOP, and 20,000 row changes/s
+on 128 connections, which a mean latency of 67 ms saturates. Six alternating runs of 12 s, all verified:
+
+| | The writer's log bytes for each row change | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 264 to 286 | 8, 10, 7, 6, 17, 17 | 67, 96, 75, 61, 89, 88 |
+| After | 142 to 155 | 12, 51, 8, 6, 16, 53 | 108, 327, 70, 82, 104, 261 |
+
+So where the link has room and every wake-up is slow, the tail is longer. The two heartbeats, which need the writer and the subscriber to run, are the probable cause. The two worst runs were not diagnosed.
+
 ## The rules
 
 They were measured together.
@@ -46,8 +56,9 @@ They were measured together.
 
 No quorum rule changes. All of this decides only who sends a batch: a log node accepts it from either sender in the writer's epoch (I8), and acknowledges what it has synced (I3).
 
-| Not built | Why |
+| Rejected | Why |
 |---|---|
+| A hedge that lasts its 200 ms while at most four nodes get a copy and commits are quick | Built, and simulated with a site down and all hosts paused. The p99 fell from 70 to 61 ms on an unlimited link, but rose from 66 and 78 to 83 and 82 on the limited one, with 2.9 copies |
 | Two sources in each site during an outage | The third node still depends on one of them. It would have to subscribe to both, which doubles its traffic all the time |
 | Subscriptions to the other site's source too | Each source would send four copies, about 200 MB/s |
 | A budget of hedged bytes | A broken path between log nodes needs six copies for as long as it lasts, and the rules above stay below three without one |
