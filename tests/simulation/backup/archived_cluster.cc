@@ -109,8 +109,8 @@ void ArchivedCluster::Run(const std::function<void()>& script) {
         // The start of an epoch has no commit, and no time of its own.
         if (status.ok() && Lsn::FromValue(status->durable_lsn()).GetCounter() != 0 &&
             &clock == &writer->GetEnvironment().GetClock()) {
-          samples_.push_back(
-              {Lsn::FromValue(status->durable_lsn()), GetWallTimeUs(), clock.GetWallTime().time_since_epoch().count()});
+          samples_.push_back({Lsn::FromValue(status->durable_lsn()), GetWallTimeUs(),
+                              clock.GetWallTime().time_since_epoch().count(), UpdateMaxServerTime()});
         }
       }
     });
@@ -125,8 +125,16 @@ void ArchivedCluster::RunLoad(Duration duration) {
   }
 }
 
+int64_t ArchivedCluster::UpdateMaxServerTime() {
+  for (Machine* server : cluster_->GetServers()) {
+    max_server_time_us_ = std::max(max_server_time_us_, GetWallTimeUs() + server->GetOptions().wall_clock_offset / 1us);
+  }
+  return max_server_time_us_;
+}
+
 void ArchivedCluster::SetClockOffset(Machine& machine, Duration offset) {
   has_clock_skew_ |= offset != 0s;
+  UpdateMaxServerTime();
   if (std::exchange(machine.GetOptions().wall_clock_offset, offset) != offset) machine.Restart();
 }
 
@@ -177,9 +185,9 @@ PageContents ArchivedCluster::ComputePages(Lsn lsn) {
 void ArchivedCluster::CheckTime(const pb::Catalog& catalog, int64_t time_us, Lsn lsn) {
   const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
   // A later writer whose clock is behind gives earlier times to later commits. Those have no range, or one that ends
-  // before `time_us`.
+  // before `time_us`, and another server's clock had passed `time_us` before them.
   const auto is_exempt = [&](const Sample& sample) {
-    if (!has_clock_skew_) return false;
+    if (sample.max_server_time_us < time_us || sample.max_server_time_us == sample.writer_time_us) return false;
     const uint64_t sample_lsn = sample.durable_lsn.GetValue();
     const auto range = std::ranges::find_if(
         ranges, [&](const auto& each) { return each.first.lsn() <= sample_lsn && sample_lsn <= each.last.lsn(); });

@@ -71,6 +71,8 @@ class ArchivedCluster {
   void StartArchiver(Environment& environment, metadata::ClusterStore& cluster_store,
                      const controller::ControllerOptions& controller);
   void CheckTime(const pb::Catalog& catalog, int64_t time_us, Lsn lsn);
+  // Returns the highest time that a server's wall clock has shown so far.
+  int64_t UpdateMaxServerTime();
   void CheckHorizon(const pb::Catalog& catalog);
 
   backup::ArchiverOptions options_;
@@ -78,6 +80,7 @@ class ArchivedCluster {
   bool are_archivers_enabled_ = true;
   // SetClockOffset has ever set a nonzero offset.
   bool has_clock_skew_ = false;
+  int64_t max_server_time_us_ = 0;
   std::unique_ptr<SimulatedCluster> cluster_;
   std::unique_ptr<ClusterOperator> operator_;
   // Of each controller's latest process.
@@ -87,6 +90,7 @@ class ArchivedCluster {
     // When the reply had arrived.
     int64_t true_time_us = 0;
     int64_t writer_time_us = 0;
+    int64_t max_server_time_us = 0;
   };
   std::vector<Sample> samples_;
 };
