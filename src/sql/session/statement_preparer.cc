@@ -264,11 +264,18 @@ void StatementPreparer::LockUsedTablesAndUpdatePlan(SessionStatement& statement)
   const auto is_current = [this](const TableUse& use) {
     return use.catalog->IsEquivalentTo(*context_.catalog.GetPart(use.table->key));
   };
+  // An outdated plan may name a dropped tree, whose holder can be waiting for this transaction's lock on the new one.
+  const auto lock_table = [&](const TableUse& use) {
+    using enum engine::TreeLockMode;
+    if (context_.transaction.TryLockTree(use.table->primary_key.tree, use.locks_rows ? kShared : kRead)) return true;
+    if (!is_current(use)) return false;
+    LockUsedTable(statement, use);
+    return true;
+  };
   for (bool is_new_plan = false;; is_new_plan = true) {
     const Plan& plan = *statement.plan;
     if (plan.table != nullptr) return;
-    for (const TableUse& use : plan.table_uses) LockUsedTable(statement, use);
-    if (std::ranges::all_of(plan.table_uses, is_current) &&
+    if (std::ranges::all_of(plan.table_uses, lock_table) && std::ranges::all_of(plan.table_uses, is_current) &&
         (is_new_plan || (context_.catalog.IsCurrent(statement.catalog_stamp) && !plan.is_temporary)))
       break;
     context_.transaction.CheckForInterruptAfterWait();
@@ -284,7 +291,6 @@ void StatementPreparer::LockUsedTablesAndUpdatePlan(SessionStatement& statement)
 void StatementPreparer::LockUsedTable(const SessionStatement& statement, const TableUse& use) {
   using enum engine::TreeLockMode;
   const engine::TreeId tree = use.table->primary_key.tree;
-  if (context_.transaction.TryLockTree(tree, use.locks_rows ? kShared : kRead)) return;
   block_.BeginEngineStatement(StatementClass::kRead, {}, context_.settings.GetValues().lock_timeout);
   WaitForTableLock(*statement.syntax, tree,
                    use.locks_rows && !statement.plan->is_lock_wait_forbidden ? kShared : kRead);
