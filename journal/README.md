@@ -401,6 +401,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A portal saw writes that followed its Bind](bugs/portal_snapshot_at_first_fetch.md)
 - [Parse of a write hung without a write quorum](bugs/prepare_hangs_without_write_quorum.md)
 - [A prepared statement reads its enum literal again: no bug](bugs/prepared_enum_literal_is_read_again.md)
+- [After a rewrite, a prepared statement caused a false deadlock](bugs/prepared_statement_locks_dropped_tree.md)
 - [A printed NULLIF had another type](bugs/printed_nullif_changes_type.md)
 - [Many conditions on a view ended the server](bugs/pushed_conditions_overflow_stack.md)
 - [`ANY` and `ALL` could not be interrupted](bugs/quantifier_ignores_statement_timeout.md)
@@ -456,6 +457,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A write with IN (SELECT ...) stored its whole table](bugs/update_with_in_subquery_hashes_whole_table.md)
 - [After the upgrade, an index on a regular expression missed rows](bugs/upgrade_leaves_regex_index_stale.md)
+- [After the upgrade, an index on AT TIME ZONE could be stale](bugs/upgrade_leaves_time_zone_index_stale.md)
 - [After the upgrade, stored checks and views with a common pattern failed](bugs/upgrade_rejects_stored_regex.md)
 - [An upsert changed a row that its statement had already written](bugs/upsert_changes_row_written_by_same_statement.md)
 - [VALIDATE CONSTRAINT accepted a violated foreign key](bugs/validate_foreign_key_misses_moved_row.md)
@@ -504,6 +506,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 ### Tests and the manual
 
 - [What was tried for each known issue of release 0.2.1](bugs/attempts_at_known_issues.md)
+- [The backup's checker excused too much after a wrong clock](bugs/clock_skew_exemption_is_too_broad.md)
 - [Three simulator seeds that fail](bugs/failing_simulator_seeds.md)
 - [Random query seeds 111 and 116 differed from PostgreSQL](bugs/postgres_fails_min_with_ties.md)
 - [The simulator's shadow log missed a cut, and reported a correct page as wrong](bugs/shadow_log_misses_cut_before_etcd_loss.md)

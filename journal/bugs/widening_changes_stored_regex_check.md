@@ -7,7 +7,7 @@
 **Cause.** A change of type prints each expression and binds it again, which dropped [the mark of its
 rules](upgrade_leaves_regex_index_stale.md).
 
-**Fix.** `KeepRegexRules` carries the rules over, for checks, defaults and indexes.
+**Fix.** `KeepLegacyRules` carries the rules over, for checks, defaults and indexes.
 
 **Test.** `CatalogTest.StoredRegularExpressionsKeepTheRulesOfTheirRelease`. The report's script also passed on data of c19c3e76.
 

@@ -15,8 +15,8 @@ namespace {
 // A prime, because unique ids are reserved in blocks of a power of two. It keeps OIDs positive as 32-bit integers.
 constexpr uint32_t kOidCount = 536'870'909;
 
-// The stored `detail` of a call that takes a regular expression, unless it keeps the rules of legacy_regex.h.
-constexpr int32_t kHasPostgresRegexRules = 1;
+// The stored `detail` of a call whose function has a copy with the rules of legacy_regex.h, unless it uses that copy.
+constexpr int32_t kHasPostgresRules = 1;
 
 using StoredExpression = google::protobuf::RepeatedPtrField<stored::ExpressionNode>;
 
@@ -31,7 +31,7 @@ void EncodeExpression(const Expression& expression, StoredExpression& nodes) {
   }
   if (expression.kind == ExpressionKind::kFunction) {
     node.set_function_name(std::string(GetFunction(expression.detail).name));
-    if (FindLegacyRegexFunction(expression.detail)) node.set_detail(kHasPostgresRegexRules);
+    if (FindLegacyFunction(expression.detail)) node.set_detail(kHasPostgresRules);
   } else {
     node.set_detail(expression.detail);
   }
@@ -52,8 +52,8 @@ Expression DecodeSubtree(const StoredExpression& nodes, int& node_index) {
   }
   if (expression.kind == ExpressionKind::kFunction) {
     expression.detail = FindBoundFunction(node.function_name(), expression.operands);
-    const std::optional<int32_t> legacy_function = FindLegacyRegexFunction(expression.detail);
-    if (legacy_function && node.detail() != kHasPostgresRegexRules && MayDependOnRegexRules(expression))
+    const std::optional<int32_t> legacy_function = FindLegacyFunction(expression.detail);
+    if (legacy_function && node.detail() != kHasPostgresRules && MayDependOnRules(expression))
       expression.detail = *legacy_function;
   }
   return expression;

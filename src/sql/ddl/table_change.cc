@@ -218,7 +218,7 @@ void TableChange::RebindExpressions(const Table& previous_table, size_t position
                           absl::FunctionRef<Expression(Binder&, const ast::Node&)> bind) {
     Expression rebound = BindExpressionText(
         context_, FormatExpression(expression, previous_table, {context_.GetValueContext()}), scope, bind);
-    KeepRegexRules(expression, rebound);
+    KeepLegacyRules(expression, rebound);
     expression = std::move(rebound);
   };
   const auto bind_condition = [](Binder& binder, const ast::Node& node) {

@@ -5,6 +5,7 @@
 
 #include "absl/strings/ascii.h"
 #include "sql/functions/datetime_fields.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/syntax.h"
 #include "sql/types/conversion.h"
@@ -50,14 +51,16 @@ int64_t DivideRoundingDown(int64_t dividend, int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
 }
 
+// In PostgreSQL, leading spaces or dots are the abbreviation of a POSIX zone, whose offset follows.
+constexpr std::string_view kZonePrefixCharacters = " \t\n\v\f\r.";
+
 bool IsInfinite(TypeId type, int64_t value) { return value == GetInfinity(type, value < 0); }
 
 // Unlike in the TimeZone setting, a bare number counts west of UTC.
 const TimeZone& FindZone(const std::string& name) {
   thread_local std::optional<std::pair<std::string, TimeZone>> last_zone;
   if (last_zone && last_zone->first == name) return last_zone->second;
-  // In PostgreSQL, leading spaces or dots are the abbreviation of a POSIX zone, whose offset follows.
-  const std::string offset = name.substr(std::min(name.find_first_not_of(" \t\n\v\f\r."), name.size()));
+  const std::string offset = name.substr(std::min(name.find_first_not_of(kZonePrefixCharacters), name.size()));
   const bool is_offset = !offset.empty() && (IsDigit(offset[0]) || offset[0] == '+' || offset[0] == '-');
   std::string full_name = is_offset ? "UTC" + offset : name;
   for (const auto& [abbreviation, minutes] : kZoneAbbreviations) {
@@ -181,8 +184,13 @@ Value ExtractField(const Arguments& arguments) {
 }
 
 Value ChangeTimeZone(const Arguments& arguments) {
-  return CastDatetime(arguments.GetType(1), arguments.GetResultType(), arguments.GetInteger(1),
-                      FindZone(arguments.GetText(0)));
+  const auto change_zone = [&](const TimeZone& zone) {
+    return CastDatetime(arguments.GetType(1), arguments.GetResultType(), arguments.GetInteger(1), zone);
+  };
+  const std::string& name = arguments.GetText(0);
+  if (name.find_first_of(kZonePrefixCharacters) == 0 && IsLegacyFunction(arguments.call.detail))
+    return change_zone(TimeZone::Load(name));
+  return change_zone(FindZone(name));
 }
 
 Value FormatTimestamp(const Arguments& arguments) {

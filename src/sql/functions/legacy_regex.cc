@@ -37,13 +37,17 @@ bool IsPlainSequence(const RegexNode& node) {
 void UseLegacyRules(Expression& expression) {
   std::ranges::for_each(expression.operands, UseLegacyRules);
   if (expression.kind != ExpressionKind::kFunction) return;
-  const std::optional<int32_t> legacy_function = FindLegacyRegexFunction(expression.detail);
-  if (legacy_function && MayDependOnRegexRules(expression)) expression.detail = *legacy_function;
+  const std::optional<int32_t> legacy_function = FindLegacyFunction(expression.detail);
+  if (legacy_function && MayDependOnRules(expression)) expression.detail = *legacy_function;
 }
 
 }  // namespace
 
-bool MayDependOnRegexRules(const Expression& call) {
+bool MayDependOnRules(const Expression& call) {
+  if (GetFunction(call.detail).name == "timezone") {
+    const std::string* const zone = FindConstantText(call, 0);
+    return zone == nullptr || zone->starts_with('.') || absl::ascii_isspace((*zone)[0]);
+  }
   const size_t flags_index = GetFunction(call.detail).name == "regexp_replace" ? 3 : 2;
   const std::string* const flags = FindConstantText(call, flags_index);
   const std::string* const pattern = FindConstantText(call, 1);
@@ -64,16 +68,16 @@ bool MayDependOnRegexRules(const Expression& call) {
   }
 }
 
-void KeepRegexRules(const Expression& stored_expression, Expression& expression) {
+void KeepLegacyRules(const Expression& stored_expression, Expression& expression) {
   bool has_legacy_rules = false;
   VisitNodes(stored_expression, [&has_legacy_rules](const Expression& node) {
-    has_legacy_rules |= node.kind == ExpressionKind::kFunction && IsLegacyRegexFunction(node.detail);
+    has_legacy_rules |= node.kind == ExpressionKind::kFunction && IsLegacyFunction(node.detail);
   });
   if (has_legacy_rules) UseLegacyRules(expression);
 }
 
 void UseLegacyRulesForInvalidRegex(Expression& call) {
-  const std::optional<int32_t> legacy_function = FindLegacyRegexFunction(call.detail);
+  const std::optional<int32_t> legacy_function = FindLegacyFunction(call.detail);
   const std::string* const pattern = legacy_function ? FindConstantText(call, 1) : nullptr;
   if (pattern == nullptr) return;
   try {

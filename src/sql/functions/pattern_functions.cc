@@ -200,7 +200,7 @@ std::shared_ptr<const Regex> CompileRegex(const Arguments& arguments, RegexOptio
   thread_local std::array<Entry, kCachedRegexCount> cache;
   thread_local size_t compilation_count = 0;
   const std::string& pattern = arguments.GetText(1);
-  const bool is_legacy = IsLegacyRegexFunction(arguments.call.detail);
+  const bool is_legacy = IsLegacyFunction(arguments.call.detail);
   for (const Entry& entry : cache) {
     if (entry.regex != nullptr && entry.options == options && entry.is_legacy == is_legacy && entry.pattern == pattern)
       return entry.regex;

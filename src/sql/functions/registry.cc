@@ -33,9 +33,12 @@ struct Registry {
       overloads[functions[index].name].push_back(static_cast<int32_t>(index));
     }
     named_count = functions.size();
-    for (size_t index = first_pattern_index; index < end_pattern_index; ++index) {
-      // Only those that take a regular expression check their constants.
-      if (functions[index].check_constants == nullptr) continue;
+    for (size_t index = 0; index < named_count; ++index) {
+      const Function& function = functions[index];
+      // Of the pattern functions, only those that take a regular expression check their constants.
+      const bool takes_regex =
+          index >= first_pattern_index && index < end_pattern_index && function.check_constants != nullptr;
+      if (!takes_regex && (function.name != "timezone" || !function.IsSupported())) continue;
       legacy_indexes[static_cast<int32_t>(index)] = static_cast<int32_t>(functions.size());
       functions.push_back(Function(functions[index]));
     }
@@ -69,12 +72,12 @@ std::span<const Function> ListFunctions() {
   return std::span(GetRegistry().functions).first(GetRegistry().named_count);
 }
 
-std::optional<int32_t> FindLegacyRegexFunction(int32_t index) {
+std::optional<int32_t> FindLegacyFunction(int32_t index) {
   const auto entry = GetRegistry().legacy_indexes.find(index);
   return entry == GetRegistry().legacy_indexes.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool IsLegacyRegexFunction(int32_t index) { return static_cast<size_t>(index) >= GetRegistry().named_count; }
+bool IsLegacyFunction(int32_t index) { return static_cast<size_t>(index) >= GetRegistry().named_count; }
 
 std::vector<ResultColumn> ListResultColumns(const Expression& expression) {
   std::vector<ResultColumn> columns;

@@ -137,6 +137,19 @@ TEST(CatalogTest, StoredRegularExpressionsKeepTheRulesOfTheirRelease) {
   });
 }
 
+TEST(CatalogTest, StoredTimeZoneOffsetsKeepTheSignOfTheirRelease) {
+  RunWithServer([](TestServer& server) {
+    TestClient client(server);
+    ASSERT_EQ(client.Query(R"(CREATE TABLE t (zone text, instant timestamptz);
+        CREATE UNIQUE INDEX ON t (timezone(zone, instant)))"),
+              "CREATE INDEX");
+    StoreWithoutRegexRules(server);
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES (' 5', '2024-01-01 12:00Z')"), "INSERT 0 1");
+    EXPECT_EQ(client.Query("INSERT INTO t VALUES ('UTC', '2024-01-01 17:00Z')"), "23505");
+    EXPECT_EQ(client.Query("SELECT count(*) FROM t WHERE timezone(zone, instant) = '2024-01-01 07:00'"), "1");
+  });
+}
+
 TEST(CatalogTest, ViewOfFormatVersion3KeepsSyntaxThatPostgresRejects) {
   RunWithServer([](TestServer& server) {
     TestClient client(server);
