@@ -66,6 +66,9 @@ A shorter load also leaves a shorter log.
 cannot conflict without reading it, and the commit reads all leaves together. In three runs they completed 5,600 to 6,600 statements instead of about 2,000, and the slowest took 0.6 to
 2.0 s. They also compete more with the build, which took 7.8, 12.0 and 12.8 s.
 
+With all three changes, old and new side by side took 39.3 and 12.2 s at a load average of 140. At 180 to 190 the new one took 24 to 33 s, and at 240 to 280 both exceeded the case's 45 s, twice.
+Page reads then limit every phase, and 24 transactions were no faster than eight. The rows' reads are two thirds of the repair.
+
 A log that needs no row reads was considered and not built. Writers that maintain the tree would have to erase their entries from the log too, which doubles their random writes.
 
 ## The latency of other commits
