@@ -101,3 +101,16 @@ scans, and the workers share a fixed one.
 [The manual](../../docs/schema.md#building-an-index-on-a-busy-table) has the one run on 10,000,000 entries, which spill. The pauses are within the target of 50 ms.
 The speed misses the target of twice PostgreSQL's, for the reasons above. The preceding benchmark had been killed, and may have left processes running.
 100,000,000 rows have not been tried.
+
+## The writer's death at 100,000,000 rows
+
+One run of each size, on a shared machine of 125 GB: `hexad local up` with its defaults on tmpfs, commit 83463237, and no other load. Each cell has the GiB after the table's load, and the highest until 3 s after the build.
+
+| Entries | The writer | Five replicas | Twelve nodes | Their files |
+|---|---|---|---|---|
+| 3,000,000 | 2.1, 2.7 | 3.2, 3.9 | 2.0, 2.6 | 2.2, 2.9 |
+| 10,000,000 | 3.6, 5.8 | 6.9, 7.4 | 5.3, 8.7 | 5.0, 7.9 |
+
+A build adds 40 to 50 bytes for each row and copy to the files, its spilled runs included, so it needs no outsized temporary space. But the processes' memory is not flat: it grows towards their configured sizes,
+of 7 GiB of cache for each server and 2 GiB of redo for each node, which are 66 GiB together before the nodes' page caches. `local up` derives those from the machine's memory, and does not count files on tmpfs, which by extrapolation take
+over 60 GiB at 100,000,000 rows. The sum exceeds the machine, and the writer is its largest process. That supports the kernel's OOM killer as the cause, but does not show it: that size was not repeated.
