@@ -138,12 +138,16 @@ bool KeyPrefetcher::FinishDescentsAtCells(LoopIndex loop) {
   for (const KeyDescent& descent : descents_) {
     PrefetchLine(descent.parent);
     PrefetchLine(descent.key.data());
+    if (descent.partial_frame == nullptr) continue;
+    PrefetchLineToWrite(descent.partial_frame);
+    PrefetchCell(reinterpret_cast<const char*>(&pool_.GetFrames().GetPage(*descent.partial_frame)));
   }
   bool has_missing_page = false;
   for (KeyDescent& descent : descents_) {
     if (descent.state != State::kMissing) continue;
-    Frame* const frame = descent.needs_only_cell ? pool_.FindFrame(descent.page_id) : nullptr;
-    if (frame != nullptr && !frame->is_loading && frame->is_partial && descent.IsParentUnchanged()) {
+    // The latch fails if the frame is loading, or has another page by now.
+    if (Frame* const frame = std::exchange(descent.partial_frame, nullptr);
+        frame != nullptr && descent.IsParentUnchanged()) {
       BatchDescender::EnterPartialLeaf(pool_, loop, *frame, descent);
     }
     has_missing_page |= descent.state == State::kMissing;
@@ -177,6 +181,10 @@ void KeyPrefetcher::LoadMissingPages(const CallContext& context) {
 }
 
 void KeyPrefetcher::PrefetchMissingPages(LoopIndex loop) {
+  // The descents have only read these lines, which other loops share.
+  for (const KeyDescent& descent : descents_) {
+    if (descent.state == State::kMissing) pool_.GetFrames().GetTable().PrefetchBucketToWrite(descent.page_id);
+  }
   for (auto descent = descents_.begin(); descent != descents_.end(); ++descent) {
     if (descent->state != State::kMissing) continue;
     const auto needs_other_key = [&](const Descent& other) {
@@ -187,6 +195,8 @@ void KeyPrefetcher::PrefetchMissingPages(LoopIndex loop) {
     }
     descent->needs_only_cell ? pool_.PrefetchLeaf(descent->page_id, descent->GetQuery(), loop)
                              : pool_.PrefetchPage(descent->page_id, loop);
+    Frame* const frame = descent->needs_only_cell ? pool_.FindFrame(descent->page_id) : nullptr;
+    descent->partial_frame = frame != nullptr && frame->is_partial ? frame : nullptr;
   }
 }
 

@@ -28,6 +28,8 @@ class KeyPrefetcher {
 
     TreeId tree;
     uint64_t hash;
+    // In the state kMissing: the partial frame into which the key's cell was to be read, or null.
+    Frame* partial_frame = nullptr;
     Use use;
   };
   struct Buffers {
