@@ -38,6 +38,9 @@ so costs for each batch dominate, and the figures say little about the cost for 
 | The thread that builds batches | 3.2, 1.4, 2.0 | 2.0, 1.3, 1.5 |
 | Sessions, which did not change | 19.7, 9.7, 12.9 | 14.2, 9.8, 10.6 |
 
+On that machine a lone connection's median transaction took 7.7, 6.1 and 4.0 ms with d2bea97e, alternating with 14.8, 8.3 and 5.8 for 83463237. That includes other changes, and the machine grew quieter, so it shows only that it is no slower.
+A verified run at 8,000 row changes/s with a site paused and two nodes stalled in turn had no refusal, and a longest pause of 61 ms.
+
 ## Choices
 
 - **One site for a batch, not the best of six copies for a read.** That would triple the requests and the messages. Taking turns divides the machines' load by three with the same number of both. Each site then caches every page that is read, as the own site did.
@@ -56,4 +59,5 @@ so costs for each batch dominate, and the figures say little about the cost for 
 
 ## What stands in the way
 
-With 86488fec the writer's machine was the limit: its sessions took 11.4 µs for each row change, the reads 3.6 and the tunnel 1.5 cores. A node still pays a wake-up for each request, and a batch reaches 200 nodes whatever the rate.
+At 600 nodes, 88321041 with these and the other changes of that day did 335,000 row changes/s with 14% of the writer's time stolen, and 181,000 with more.
+The writer's machine is the limit. For each row change its sessions took 7.8 µs, the read loops 1.2, the thread that builds batches 1.1, and the tunnel 3.8. A node still pays a wake-up for each request, and a batch reaches 200 nodes whatever the rate.
