@@ -1,5 +1,7 @@
 # Compact frames and wide read batches
 
+[Small partial frames](partial_frames.md) have replaced the compact frames.
+
 ## Problem
 
 On separate machines with 600 nodes and a 64 MiB cache, the large ledger ran at 47,700 row changes/s, against a floor of 453,000. Each key in flight took an

@@ -34,10 +34,37 @@ Rejected without building:
 
 ## Measurements
 
-One run each on a shared, overloaded machine: six nodes, 10,000,000 accounts, 3,000,000 entries, 16 MiB of cache and 1,024 connections. For each transaction, the session threads took 103 µs before and 67 after,
-and whole leaves for shared keys fell from 0.22 to 0.035.
+**One run each, of 3 to 5 s, on a shared machine with a load average above 150,** so the counts are reliable and the rates are not. Six nodes on tmpfs, two session threads, a proxy, and a closed loop.
+"Before" is 83463237. "After" also has that day's changes to reads and descents, so **the gain in CPU time is not this change's alone**; the counts are. Figures are for each transaction of about 16 keys.
+
+| Case | Build | Reads | Rounds of reads | Admission wait, ms | Sessions' µs | Row changes/s |
+|---|---|---|---|---|---|---|
+| 10,000,000 accounts, 16 MiB, 1,024 connections | Before | 15.8, of which 0.22 whole leaves for shared keys | 1.04 | 18 | 103 | 53,000 |
+| | After | 16.0, and 0.035 | 1.01 | 0 | 67 | 70,000 |
+| 6,000,000 accounts, 12 MiB, 1,024 connections, which is as many for each MiB as 6,800 with 80 MiB | Before | 16.4, and 0.31 | 1.18 | 213 | 185 | 30,000 |
+| | After | 15.9, and 0.05 | 1.02 | 0 | 68 | 120,000 |
+| 3.5 MiB, or 1.2 times the inner nodes; 256 connections | Before | 43.9 | 11.7 | 532 | 1,082 | 4,600 |
+| | After | 16.1 | 1.03 | 1 | 88 | 44,000 |
+| 2 MiB, or 0.7 times the inner nodes | Before | 175 | 58 | 1,484 | 2,996 | 1,100 |
+| | After | 19.1 | 2.06 | 430 | 368 | 4,600 |
+| Zipf keys, 12 MiB, 256 connections | Before | 15.9 | 2.4 | 0 | 476 | 9,000, with a p99 of 3.2 s |
+| | After | 13.1 | 1.08 | 0 | 106 | 58,000, with 0.12 s |
+| The same on 1,024 connections | Before | 26.4 | 7.8 | 3 | 852 | 9,100, with 5.5 s |
+| | After | 13.4 | 1.40 | 0 | 232 | 28,000, with 4.1 s |
+
+Five commits of 300 rows a second among 512 connections changed none of the counts. No run had a refusal. The cached ledger was not timed: it gains one predictable branch in `GetCell` and in each redo operation.
+
+## What failed
+
+- **Reading only the cell for a key that was not announced,** unless the history of misses has its leaf. That would save interactive transactions a whole leaf for each shared one. But under load the history lasts 3 ms (calculated), which is less than a read,
+  so a caller that walks through a leaf would take nine rounds instead of two. It was built, and removed without being timed.
+- **Evicting at the first commit.** The limit on the queue of committed frames began at zero, so a lone commit lost its frame at once, and the next read of its key missed.
 
 ## What remains
 
 - A transaction that waits for a leaf waits for all of that leaf's reads in progress, also those of other keys. They began earlier.
+- **Zipf keys on a large ledger still form a convoy** at 1,024 connections. Probably a transaction that found its key in another's frame loses that while it waits for locks, and reads it again while holding them: 0.4 further rounds. Only a
+  transaction that reads the cell counts as awaiting its change. Counting the others, or repeating the descents between the wait and the locks, was not tried.
+- **Wide cells that await durability** are limited by their number, not their bytes. With 3 kB rows, 16 MiB of cache and no write quorum, the writer grew by 45 MiB, so `wide_cells_exceed_compact_frame_limit` still fails.
+  The worst case is now six times the cache, and was four (calculated). Falling back to whole pages would bound it, but give 53200 sooner.
 - An inner node is read whole. Once they exceed the cache, each miss of one costs 8 KiB and a round.

@@ -13,6 +13,10 @@ size_t CountWords(const Page& partial_page) {
   return (GetPartialPageBytes(partial_page) + sizeof(uint64_t) - 1) / sizeof(uint64_t);
 }
 
+void PrefetchLoad(const PageLoad& load) {
+  PrefetchBytes<PrefetchLineToWrite>({reinterpret_cast<const char*>(&load), sizeof load});
+}
+
 // Needs PageTable::LockPage.
 void UnlinkLoad(PageLoad& load) {
   PageLoad* previous = load.frame->load.load(std::memory_order_relaxed);
@@ -36,7 +40,7 @@ void BufferPool::ReceiveCell(PageLoad& load, bool is_valid, LoopIndex loop) {
   if (is_valid && IsPartialPage(page)) {
     const double size_in_frames = static_cast<double>(GetPartialPageBytes(page)) / PartialFrames::kFrameBytes;
     RecordCellRequest(loop, {.partial_count = std::max(1., size_in_frames)});
-    PrefetchBytes<PrefetchLineToWrite>({reinterpret_cast<const char*>(&load), sizeof load});
+    PrefetchLoad(load);
     if (state.arrived_loads.empty()) EventLoop::GetCurrent()->Post([this, loop] { StoreArrivedCells(loop); });
     state.arrived_loads.push_back(&load);
     const size_t offset = state.arrived_pages.size();
@@ -59,6 +63,7 @@ void BufferPool::StoreArrivedCells(LoopIndex loop) {
   std::vector<PageLoad*>& loads = state.arrived_loads;
   const uint64_t* words = state.arrived_pages.data();
   for (size_t index = 0; index < loads.size() + kPrefetchDistance; ++index) {
+    if (index + kPrefetchDistance < loads.size()) PrefetchLoad(*loads[index + kPrefetchDistance]);
     if (index < loads.size()) {
       frames_.GetTable().PrefetchBucketToWrite(loads[index]->page_id);
       frames_.PrefetchFrame(loads[index]->frame);

@@ -29,6 +29,7 @@ void* PageLoad::operator new(size_t bytes) {
   if (blocks.empty()) return ::operator new(bytes);
   void* const memory = blocks.back();
   blocks.pop_back();
+  if (!blocks.empty()) PrefetchBytes<PrefetchLineToWrite>({static_cast<const char*>(blocks.back()), bytes});
   return memory;
 }
 

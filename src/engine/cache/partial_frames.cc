@@ -157,7 +157,8 @@ void PartialFrames::FreeHeapPage(Frame& frame) {
   if (heap_bytes == 0) return;
   ::operator delete(frame.page);
   frame.page = reinterpret_cast<Page*>(&GetBlock(frame));
-  if ((heap_bytes_ -= heap_bytes) <= frames_.size() * kFrameBytes && is_heap_full_) is_heap_full_ = false;
+  heap_bytes_ -= heap_bytes;
+  if (is_heap_full_ && heap_bytes_ <= frames_.size() * kFrameBytes) is_heap_full_ = false;
 }
 
 // An entry's frame may have passed to another page, whose eviction is as safe.
