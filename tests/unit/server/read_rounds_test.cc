@@ -96,9 +96,12 @@ class Database {
   void EvictLeaves() {
     const std::unique_ptr<TestClient> client = Connect();
     client->Exchange(EncodeParse("read", "SELECT id FROM filler WHERE id = $1") + EncodeSync());
-    for (int id = 0; id < kFillerRowCount; ++id) {
-      ASSERT_THAT(client->Exchange(EncodeBind("", "read", {std::to_string(id)}) + EncodeExecute() + EncodeSync()),
-                  HasSubstr("SELECT 1"));
+    // One row of each leaf replaces the partial frames, and both rows the whole pages.
+    for (const int id_step : {2, 2, 1}) {
+      for (int id = 0; id < kFillerRowCount; id += id_step) {
+        ASSERT_THAT(client->Exchange(EncodeBind("", "read", {std::to_string(id)}) + EncodeExecute() + EncodeSync()),
+                    HasSubstr("SELECT 1"));
+      }
     }
     for (const char* column : {"id", "code", "card", "owner"}) {
       client->RunQuery(fmt::format("SELECT {0} FROM accounts WHERE {0} = -1", column));
