@@ -291,6 +291,13 @@ std::deque<Link> OpenLinks(const std::vector<std::string>& addresses, char kind,
   std::deque<Link> links = OpenLinks(addresses, 'P', poller);
   std::vector<char> buffer(kBufferBytes);
   std::mt19937 random(1);
+  // Of the nodes with a copy of a random page, the one with the fewest probes in flight, so that slow nodes get few.
+  auto choose_link = [&](int node_count) -> Link& {
+    Link* best = &links[random() % node_count];
+    for (int copy = 1; copy < 6; copy++)
+      if (Link& link = links[random() % node_count]; link.pending.size() < best->pending.size()) best = &link;
+    return *best;
+  };
   for (long interval_us = 1000;;) {
     long deadline = GetMicroseconds() + interval_us;
     for (Transaction* transaction : miss_queue.PopAll()) {
@@ -299,7 +306,7 @@ std::deque<Link> OpenLinks(const std::vector<std::string>& addresses, char kind,
       transaction->pending_probes = settings.misses / settings.miss_rounds--;
       settings.misses -= transaction->pending_probes;
       for (int i = 0; i < transaction->pending_probes; i++) {
-        Link& link = links[random() % settings.read_nodes];
+        Link& link = choose_link(settings.read_nodes);
         link.Append(Probe{settings.miss_bytes, settings.use_disk, {}});
         link.pending.emplace_back(link.sent_bytes += settings.miss_bytes, transaction);
       }

@@ -30,6 +30,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Compact frames and wide read batches](decisions/compact_frames.md)
 - [The cost of a cold row change](decisions/cold_row_cost.md)
 - [The large ledger at 600 nodes](decisions/large_ledger_limits.md)
+- [Repair at a real size](decisions/repair_at_size.md)
 - [Disk faults: read errors, invalid records, full disks and descriptors](decisions/disk_faults.md)
 - [Five levels of disk space](decisions/disk_space_levels.md)
 - [A disk's identity, and when data may be erased](decisions/disk_identity.md)
@@ -101,6 +102,11 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Workloads other than the plain ledger](decisions/workloads.md)
 - [Differential tests of features in combination](decisions/feature_interaction_tests.md)
 - [What the fixes of 0.4.0 cost](decisions/cost_of_0_4_0.md)
+- [Hedging the forwarded log](decisions/log_hedging.md)
+- [Small partial frames with several keys](decisions/partial_frames.md)
+- [Read relays on each host, and reads from all sites](decisions/read_relays.md)
+- [A transaction that resumes after its reads](decisions/resumed_transactions.md)
+- [What is left of the writer's log cost, and of a failover's tail](decisions/writer_log_cost.md)
 
 ## Bugs
 
@@ -383,6 +389,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A scan at an old snapshot was slow, and ended in 72000](bugs/long_report.md)
 - [After a lock wait, IN (SELECT ...) updated a row that PostgreSQL skips](bugs/membership_test_matches_other_row_after_lock.md)
 - [The scale of an indexed min or max is not a bug](bugs/minimum_of_equal_numerics.md)
+- [Some nodes kept a removed user in their mirrored records](bugs/mirror_misses_short_lived_user.md)
 - [Dates such as `Jan 2-2024` were refused](bugs/mixed_date_separators_refused.md)
 - [A sum over a moving frame took quadratic time](bugs/moving_window_frame_takes_quadratic_time.md)
 - [Names resolved differently than in PostgreSQL](bugs/name_resolution_differences.md)
@@ -407,6 +414,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [`ANY` and `ALL` could not be interrupted](bugs/quantifier_ignores_statement_timeout.md)
 - [Stored values depended on the state of the cache](bugs/read_ahead_reorders_side_effects.md)
 - [A lock's next holder missed a commit that the previous holder had read](bugs/read_only_lock_holder_hides_commit.md)
+- [Refused transactions left their reads to the next one](bugs/refused_transactions_leave_reads.md)
 - [RE2's dialect showed through](bugs/regex_dialect_differences.md)
 - [Capture groups followed Perl's rules](bugs/regex_groups_follow_other_rules.md)
 - [`\Y` split a character](bugs/regex_splits_multibyte_character.md)
@@ -438,6 +446,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [Four unlisted differences from PostgreSQL](bugs/small_sql_differences.md)
 - [A statement took its snapshot only after its upsert had waited](bugs/snapshot_is_taken_after_upsert_waits.md)
 - [A speculative read of a reused page could crash the writer](bugs/speculative_read_decodes_reused_page.md)
+- [A stalled relay delays reads by up to 0.5 s](bugs/stalled_relay_delays_reads.md)
 - [A statement that waited for a schema change used the old schema](bugs/statement_planned_before_table_lock.md)
 - [statement_timeout did not count parsing and planning](bugs/statement_timeout_ignores_planning.md)
 - [A view's outputs failed for rows that the query discards](bugs/subquery_output_fails_for_discarded_row.md)

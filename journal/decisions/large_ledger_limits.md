@@ -42,3 +42,7 @@ Under the successor, which had four cores, it sank to **22,000/s, and stayed the
 
 The faults were not the cause. Ten million new entries had grown the inner nodes to half of the cache, where the clock stopped sparing them. A transaction then needed 2.5 rounds of reads and waited 550 ms for admission,
 and a message carried three reads. A restart with 130 MiB gave 239,000/s on the same data, with 46 MB of inner nodes.
+
+## After the first changes
+
+**Question.** With relays on each host, all sites serving reads, and small frames, what limits the rate, and does it hold through the faults as the inner nodes grow?

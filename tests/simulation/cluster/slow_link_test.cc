@@ -286,14 +286,14 @@ TEST_F(SlowLinkTest, TimedOutNodeIsReachableWhileItsFirstFrameIsArriving) {
   });
 }
 
-// No batch completes for four times silence_timeout. At 300 to 600 KiB/s, that depends on the seed.
+// No batch completes for four times silence_timeout. At 200 to 600 KiB/s, that depends on the seed.
 TEST(KnownIssueTest, DISABLED_LargeCommitOnSlowLinksDeposesWriter) {
   ExpectRequirement([](uint64_t seed, bool has_trigger) {
     SlowLinkScenario scenario(seed);
     scenario.UseDefaultAppendOptions();
     bool is_durable = false;
     scenario.RunTest([&] {
-      scenario.LimitRemoteSites((has_trigger ? 200 : 900) * kKiB);
+      scenario.LimitRemoteSites((has_trigger ? 100 : 900) * kKiB);
       is_durable = scenario.WaitForDurability(scenario.AppendLargeTransaction());
     });
     return is_durable;
