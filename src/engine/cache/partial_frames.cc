@@ -1,5 +1,9 @@
 #include "engine/cache/partial_frames.h"
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
 #include <algorithm>
 #include <mutex>
 #include <new>
@@ -28,10 +32,18 @@ PartialFrames::PartialFrames(std::span<Frame> frames, const MappedArray<PartialP
       table_(table),
       reader_slots_(reader_slots),
       snapshots_(snapshots),
-      loops_(loops) {}
+      loops_(loops) {
+#ifdef __SANITIZE_ADDRESS__
+  // Only the frames point to the pages on the heap, and the leak check does not scan mapped memory.
+  __lsan_register_root_region(frames_.data(), frames_.size_bytes());
+#endif
+}
 
 PartialFrames::~PartialFrames() {
   for (Frame& frame : GetInitializedFrames()) FreeHeapPage(frame);
+#ifdef __SANITIZE_ADDRESS__
+  __lsan_unregister_root_region(frames_.data(), frames_.size_bytes());
+#endif
 }
 
 size_t PartialFrames::CountUndurableFrames() {
