@@ -4,6 +4,7 @@
 
 #include "engine/error.h"
 #include "sql/expression/coercion.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/row_codec.h"
 
 namespace hexad::sql {
@@ -102,7 +103,7 @@ bool IsSameComputation(const Expression& left, const Expression& right) {
   if (IsConstant(first))
     return AreExpressionsEqual(MakeConstant(first.type.id, first.value), MakeConstant(second.type.id, second.value));
   const bool is_same_operation = first.kind == kCast && first.type.modifier < 0
-                                     ? second.type.modifier < 0
+                                     ? second.type.modifier < 0 && IsLegacyCast(first) == IsLegacyCast(second)
                                      : first.detail == second.detail && first.type == second.type;
   return is_same_operation && std::ranges::equal(first.operands, second.operands, IsSameComputation);
 }

@@ -17,6 +17,8 @@ constexpr uint32_t kOidCount = 536'870'909;
 
 // The stored `detail` of a call whose function has a copy with the rules of legacy_regex.h, unless it uses that copy.
 constexpr int32_t kHasPostgresRules = 1;
+// The stored `detail` of a cast that IsTextToTimeCast. One with the legacy rules stores CastContext::kExplicit.
+constexpr int32_t kPostgresTimeCast = 4;
 
 using StoredExpression = google::protobuf::RepeatedPtrField<stored::ExpressionNode>;
 
@@ -32,8 +34,10 @@ void EncodeExpression(const Expression& expression, StoredExpression& nodes) {
   if (expression.kind == ExpressionKind::kFunction) {
     node.set_function_name(std::string(GetFunction(expression.detail).name));
     if (FindLegacyFunction(expression.detail)) node.set_detail(kHasPostgresRules);
+  } else if (IsLegacyCast(expression)) {
+    node.set_detail(static_cast<int32_t>(CastContext::kExplicit));
   } else {
-    node.set_detail(expression.detail);
+    node.set_detail(IsTextToTimeCast(expression) ? kPostgresTimeCast : expression.detail);
   }
   for (const Expression& operand : expression.operands) EncodeExpression(operand, nodes);
 }
@@ -55,6 +59,10 @@ Expression DecodeSubtree(const StoredExpression& nodes, int& node_index) {
     const std::optional<int32_t> legacy_function = FindLegacyFunction(expression.detail);
     if (legacy_function && node.detail() != kHasPostgresRules && MayDependOnRules(expression))
       expression.detail = *legacy_function;
+  } else if (IsTextToTimeCast(expression)) {
+    expression.detail = kLegacyTimeCast;
+  } else if (expression.kind == ExpressionKind::kCast && expression.detail == kPostgresTimeCast) {
+    expression.detail = static_cast<int32_t>(CastContext::kExplicit);
   }
   return expression;
 }

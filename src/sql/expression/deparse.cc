@@ -4,6 +4,7 @@
 
 #include "absl/strings/ascii.h"
 #include "sql/expression/binder.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/identifier.h"
 #include "sql/parser/syntax.h"
@@ -22,7 +23,8 @@ bool IsKeywordFunction(const Expression& expression) {
 }
 
 bool IsImplicitCast(const Expression& expression) {
-  return expression.kind == kCast && CastContext{expression.detail} != CastContext::kExplicit;
+  return expression.kind == kCast && !IsLegacyCast(expression) &&
+         CastContext{expression.detail} != CastContext::kExplicit;
 }
 
 const Expression& SkipImplicitCasts(const Expression& expression) {

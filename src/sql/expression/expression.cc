@@ -6,6 +6,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "absl/container/inlined_vector.h"
 #include "runtime/check.h"
+#include "sql/functions/legacy_regex.h"
 #include "sql/functions/registry.h"
 #include "sql/limits.h"
 #include "sql/parser/syntax.h"
@@ -117,8 +118,12 @@ const Value& EvaluateUnaryOperator(const Expression& expression, std::span<const
   if (IsLargeArgument(operand)) CheckForInterruptInExpression(context);
   const size_t old_bytes = GetChargedBytes(expression.value);
   expression.value = operand;
-  CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
-            context.GetValueContext(), expression.value);
+  if (IsLegacyCast(expression)) {
+    ApplyLegacyCast(expression, context.GetValueContext(), expression.value);
+  } else {
+    CastValue(expression.operands[0].type.id, expression.type, static_cast<CastContext>(expression.detail),
+              context.GetValueContext(), expression.value);
+  }
   AccountForResult(expression, old_bytes, context);
   return expression.value;
 }

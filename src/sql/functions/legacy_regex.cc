@@ -4,7 +4,9 @@
 
 #include "absl/strings/ascii.h"
 #include "sql/parser/syntax.h"
+#include "sql/types/array.h"
 #include "sql/types/conversion.h"
+#include "sql/types/time_of_day.h"
 
 namespace hexad::sql {
 namespace {
@@ -36,12 +38,38 @@ bool IsPlainSequence(const RegexNode& node) {
 
 void UseLegacyRules(Expression& expression) {
   std::ranges::for_each(expression.operands, UseLegacyRules);
+  if (IsTextToTimeCast(expression)) expression.detail = kLegacyTimeCast;
   if (expression.kind != ExpressionKind::kFunction) return;
   const std::optional<int32_t> legacy_function = FindLegacyFunction(expression.detail);
   if (legacy_function && MayDependOnRules(expression)) expression.detail = *legacy_function;
 }
 
 }  // namespace
+
+bool IsTextToTimeCast(const Expression& expression) {
+  using enum TypeId;
+  if (expression.kind != ExpressionKind::kCast || expression.detail != static_cast<int32_t>(CastContext::kExplicit) ||
+      GetScalarType(expression.type.id) != kTime) {
+    return false;
+  }
+  const TypeId source = GetScalarType(expression.operands[0].type.id);
+  return source == kText || source == kVarchar || source == kChar || source == kName;
+}
+
+void ApplyLegacyCast(const Expression& cast, const ValueContext& context, Value& value) {
+  const TypeId text_type = IsArray(cast.type.id) ? GetArrayType(TypeId::kText) : TypeId::kText;
+  CastValue(cast.operands[0].type.id, {text_type}, CastContext::kExplicit, context, value);
+  if (IsArray(text_type)) {
+    std::vector<Value> elements = DecodeArray(text_type, value);
+    for (Value& element : elements) {
+      if (!IsNull(element)) element = ParseLegacyTimeOfDay(std::get<std::string>(element));
+    }
+    value = EncodeArray(cast.type.id, elements);
+  } else {
+    value = ParseLegacyTimeOfDay(std::get<std::string>(value));
+  }
+  CastValue(cast.type.id, cast.type, CastContext::kExplicit, context, value);
+}
 
 bool MayDependOnRules(const Expression& call) {
   if (GetFunction(call.detail).name == "timezone") {
@@ -71,15 +99,19 @@ bool MayDependOnRules(const Expression& call) {
 void KeepLegacyRules(const Expression& stored_expression, Expression& expression) {
   bool has_legacy_rules = false;
   VisitNodes(stored_expression, [&has_legacy_rules](const Expression& node) {
-    has_legacy_rules |= node.kind == ExpressionKind::kFunction && IsLegacyFunction(node.detail);
+    has_legacy_rules |= IsLegacyCast(node) || (node.kind == ExpressionKind::kFunction && IsLegacyFunction(node.detail));
   });
   if (has_legacy_rules) UseLegacyRules(expression);
 }
 
 void UseLegacyRulesForInvalidRegex(Expression& call) {
   const std::optional<int32_t> legacy_function = FindLegacyFunction(call.detail);
-  const std::string* const pattern = legacy_function ? FindConstantText(call, 1) : nullptr;
-  if (pattern == nullptr) return;
+  if (!legacy_function || GetFunction(call.detail).name == "timezone") return;
+  const std::string* const pattern = FindConstantText(call, 1);
+  if (pattern == nullptr) {
+    call.detail = GetFallbackFunction(*legacy_function);
+    return;
+  }
   try {
     ParseRegex(*pattern, {});
   } catch (const Error&) {

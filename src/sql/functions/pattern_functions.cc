@@ -194,6 +194,7 @@ std::shared_ptr<const Regex> CompileRegex(const Arguments& arguments, RegexOptio
     std::string pattern;
     RegexOptions options;
     bool is_legacy;
+    bool has_fallback;
     std::shared_ptr<const Regex> regex;
   };
   constexpr size_t kCachedRegexCount = 8;
@@ -201,13 +202,21 @@ std::shared_ptr<const Regex> CompileRegex(const Arguments& arguments, RegexOptio
   thread_local size_t compilation_count = 0;
   const std::string& pattern = arguments.GetText(1);
   const bool is_legacy = IsLegacyFunction(arguments.call.detail);
+  const bool has_fallback = IsFallbackFunction(arguments.call.detail);
   for (const Entry& entry : cache) {
-    if (entry.regex != nullptr && entry.options == options && entry.is_legacy == is_legacy && entry.pattern == pattern)
+    if (entry.regex != nullptr && entry.options == options && entry.is_legacy == is_legacy &&
+        entry.has_fallback == has_fallback && entry.pattern == pattern) {
       return entry.regex;
+    }
   }
-  auto regex =
-      is_legacy ? Regex::CompileLegacyPattern(pattern, options) : std::make_shared<const Regex>(pattern, options);
-  cache[compilation_count++ % kCachedRegexCount] = {pattern, options, is_legacy, regex};
+  std::shared_ptr<const Regex> regex;
+  try {
+    if (!is_legacy) regex = std::make_shared<const Regex>(pattern, options);
+  } catch (const Error&) {
+    if (!has_fallback) throw;
+  }
+  if (regex == nullptr) regex = Regex::CompileLegacyPattern(pattern, options);
+  cache[compilation_count++ % kCachedRegexCount] = {pattern, options, is_legacy, has_fallback, regex};
   CheckForInterruptInExpression(arguments.context);
   return regex;
 }

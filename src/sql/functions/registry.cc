@@ -42,11 +42,15 @@ struct Registry {
       legacy_indexes[static_cast<int32_t>(index)] = static_cast<int32_t>(functions.size());
       functions.push_back(Function(functions[index]));
     }
+    first_fallback_index = functions.size();
+    for (size_t index = named_count; index < first_fallback_index; ++index)
+      functions.push_back(Function(functions[index]));
   }
 
   FunctionList functions;
   // The later functions are the copies that legacy_regex.h describes.
   size_t named_count = 0;
+  size_t first_fallback_index = 0;
   absl::flat_hash_map<int32_t, int32_t> legacy_indexes;
   absl::flat_hash_map<std::string_view, std::vector<int32_t>> overloads;
 };
@@ -77,7 +81,15 @@ std::optional<int32_t> FindLegacyFunction(int32_t index) {
   return entry == GetRegistry().legacy_indexes.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool IsLegacyFunction(int32_t index) { return static_cast<size_t>(index) >= GetRegistry().named_count; }
+bool IsLegacyFunction(int32_t index) {
+  return static_cast<size_t>(index) >= GetRegistry().named_count && !IsFallbackFunction(index);
+}
+
+int32_t GetFallbackFunction(int32_t legacy_index) {
+  return legacy_index + static_cast<int32_t>(GetRegistry().legacy_indexes.size());
+}
+
+bool IsFallbackFunction(int32_t index) { return static_cast<size_t>(index) >= GetRegistry().first_fallback_index; }
 
 std::vector<ResultColumn> ListResultColumns(const Expression& expression) {
   std::vector<ResultColumn> columns;

@@ -15,25 +15,30 @@ int64_t CheckTimeOfDay(int64_t microseconds) {
 }
 
 // `text` has a colon. Its time can be the end of its day, which a timestamp stores as the start of the next one.
-int64_t ParseTimeAfterDate(std::string_view text) {
+int64_t ParseTimeAfterDate(std::string_view text, bool wraps) {
   const int64_t time = WrapTimeOfDay(ParseDatetime(TypeId::kTimestamp, text, TimeZone()));
+  if (wraps) return time;
   const std::string_view prefix = text.substr(0, text.find(':'));
   const bool is_late_hour = prefix.ends_with("24") || prefix.ends_with("23") || prefix.ends_with("11");
   return CheckTimeOfDay(is_late_hour && time < kMicrosecondsPerSecond ? time + kMicrosecondsPerDay : time);
 }
 
-}  // namespace
-
-int64_t ParseTimeOfDay(std::string_view text) {
+int64_t ParseTime(std::string_view text, bool wraps_after_date) {
   std::string_view rest = TrimSpaces(text);
   ConsumeWhile(rest, IsDigit);
   if (text.find(':') == std::string_view::npos) {
     throw engine::Error(sql_state::kInvalidDatetimeFormat, "invalid input syntax for type time: {}", QuoteInput(text));
   }
-  if (!rest.starts_with(':')) return ParseTimeAfterDate(text);
+  if (!rest.starts_with(':')) return ParseTimeAfterDate(text, wraps_after_date);
   // A timestamp of this day is its time.
   return CheckTimeOfDay(ParseDatetime(TypeId::kTimestamp, fmt::format("2000-01-01 {}", text), TimeZone()));
 }
+
+}  // namespace
+
+int64_t ParseTimeOfDay(std::string_view text) { return ParseTime(text, /*wraps_after_date=*/false); }
+
+int64_t ParseLegacyTimeOfDay(std::string_view text) { return ParseTime(text, /*wraps_after_date=*/true); }
 
 int64_t DecodeBinaryTimeOfDay(std::string_view bytes) {
   CheckBinarySize(TypeId::kTime, bytes, sizeof(int64_t));

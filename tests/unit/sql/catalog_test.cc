@@ -93,7 +93,7 @@ TEST(CatalogTest, RepeatableReadListsItsSnapshotWithItsOwnChanges) {
 }
 
 // Rewrites the index expressions and checks of the empty table t as format version 3 stored them.
-void StoreWithoutRegexRules(TestServer& server) {
+void StoreAsFormatVersion3(TestServer& server) {
   const std::unique_ptr<engine::Transaction> transaction = server.engine->CreateTransaction(1000);
   transaction->Begin();
   std::string bytes;
@@ -101,8 +101,10 @@ void StoreWithoutRegexRules(TestServer& server) {
   stored::Entry entry;
   ASSERT_TRUE(entry.ParseFromString(bytes));
   entry.set_format_version(3);
-  for (stored::Index& index : *entry.mutable_table()->mutable_indexes())
-    index.mutable_expressions(0)->mutable_nodes(0)->clear_detail();
+  for (stored::Index& index : *entry.mutable_table()->mutable_indexes()) {
+    stored::ExpressionNode& root = *index.mutable_expressions(0)->mutable_nodes(0);
+    root.set_detail(root.function_name().empty() ? static_cast<int32_t>(CastContext::kExplicit) : 0);
+  }
   for (auto& check : *entry.mutable_table()->mutable_checks()) check.mutable_condition(0)->clear_detail();
   transaction->Put(engine::kCatalogTree, "t", entry.SerializeAsString());
   transaction->Commit();
@@ -119,7 +121,7 @@ TEST(CatalogTest, StoredRegularExpressionsKeepTheRulesOfTheirRelease) {
                                  number, suffix)),
         "CREATE INDEX");
     EXPECT_EQ(client.Query("INSERT INTO t VALUES (1, 'INV-100')"), "2201B");
-    StoreWithoutRegexRules(server);
+    StoreAsFormatVersion3(server);
     EXPECT_EQ(client.Query("INSERT INTO t VALUES (1, 'INV-1a1')"), "INSERT 0 1");
     // This stores the entry again.
     EXPECT_EQ(client.Query("ALTER TABLE t ADD note text"), "ALTER TABLE");
@@ -143,11 +145,54 @@ TEST(CatalogTest, StoredTimeZoneOffsetsKeepTheSignOfTheirRelease) {
     ASSERT_EQ(client.Query(R"(CREATE TABLE t (zone text, instant timestamptz);
         CREATE UNIQUE INDEX ON t (timezone(zone, instant)))"),
               "CREATE INDEX");
-    StoreWithoutRegexRules(server);
+    StoreAsFormatVersion3(server);
     EXPECT_EQ(client.Query("INSERT INTO t VALUES (' 5', '2024-01-01 12:00Z')"), "INSERT 0 1");
     EXPECT_EQ(client.Query("INSERT INTO t VALUES ('UTC', '2024-01-01 17:00Z')"), "23505");
     EXPECT_EQ(client.Query("SELECT count(*) FROM t WHERE timezone(zone, instant) = '2024-01-01 07:00'"), "1");
   });
+}
+
+TEST(CatalogTest, StoredCastsToTimeKeepTheEndOfDayOfTheirRelease) {
+  // A column's type, a cast's type, and the format of a value.
+  constexpr auto kCasts = std::to_array<std::array<std::string_view, 3>>({
+      {"text", "time", "{}"},
+      {"varchar(60)", "time(3)", "{}"},
+      {"char(60)", "time", "{}"},
+      {"text", "time[]", "{{{},NULL}}"},
+      {"text[]", "time[]", "{{{},NULL}}"},
+  });
+  for (const auto& cast : kCasts) {
+    SCOPED_TRACE(fmt::format("{} to {}", cast[0], cast[1]));
+    RunWithServer([&](TestServer& server) {
+      TestClient client(server);
+      const auto format_value = [&](std::string_view time) { return fmt::format(fmt::runtime(cast[2]), time); };
+      const auto insert_time = [&](std::string_view time) {
+        return client.Query(fmt::format("INSERT INTO t VALUES ('{}')", format_value(time)));
+      };
+      ASSERT_EQ(
+          client.Query(fmt::format("CREATE TABLE t (deadline {}); CREATE UNIQUE INDEX by_time ON t ((deadline::{}))",
+                                   cast[0], cast[1])),
+          "CREATE INDEX");
+      EXPECT_EQ(insert_time("2024-01-01 24:00"), "INSERT 0 1");
+      EXPECT_EQ(insert_time("00:00"), "INSERT 0 1");
+      EXPECT_EQ(client.Query("DELETE FROM t"), "DELETE 2");
+      const std::string definition = client.Query("SELECT pg_get_indexdef('by_time'::regclass)");
+      StoreAsFormatVersion3(server);
+      EXPECT_EQ(client.Query("SELECT pg_get_indexdef('by_time'::regclass)"), definition);
+      EXPECT_EQ(insert_time("2024-01-01 23:59:59.9999999"), "INSERT 0 1");
+      EXPECT_EQ(insert_time("00:00"), "23505");
+      EXPECT_EQ(
+          client.Query(fmt::format("SELECT count(*) FROM t WHERE deadline::{} = '{}'", cast[1], format_value("24:00"))),
+          "1");
+      // These store the entry again, and bind the expression again.
+      EXPECT_EQ(client.Query("ALTER TABLE t ADD note text"), "ALTER TABLE");
+      EXPECT_EQ(client.Query(fmt::format("ALTER TABLE t ALTER deadline TYPE {}",
+                                         cast[0] == "text[]" ? "varchar[]" : "varchar(99)")),
+                "ALTER TABLE");
+      EXPECT_EQ(insert_time("00:00"), "23505");
+      EXPECT_EQ(insert_time("24:00"), "INSERT 0 1");
+    });
+  }
 }
 
 TEST(CatalogTest, ViewOfFormatVersion3KeepsSyntaxThatPostgresRejects) {
@@ -155,7 +200,10 @@ TEST(CatalogTest, ViewOfFormatVersion3KeepsSyntaxThatPostgresRejects) {
     TestClient client(server);
     // The first pattern is invalid. The second is valid, and has PostgreSQL's capture groups.
     const std::string query = R"( SELECT COALESCE(unnest(ARRAY[1, NULL]), 0), 'a-b' ~ '^[\w-.]+$' AS is_word,
-        substring('INV-1' from '^(?:INV|INV-)(.*)$'), CASE WHEN true THEN unnest(ARRAY[3, 4]) END AS number)";
+        substring('INV-1' from '^(?:INV|INV-)(.*)$'), CASE WHEN true THEN unnest(ARRAY[3, 4]) END AS number
+        FROM (VALUES ('^[\w-.]+$', '^(?:INV|INV-)(.*)$')) AS rules (invalid, valid)
+        WHERE 'a-b' ~ invalid AND 'a b' !~* (SELECT invalid) AND 'a-b' ~ ANY (ARRAY['^[\w-.]+$']) AND
+          regexp_replace('a-b', invalid || '', 'c') = 'c' AND substring('INV-1' from valid) = '1')";
     ASSERT_EQ(client.Query("CREATE VIEW v AS SELECT 1 AS a, true AS b, 'a' AS c, 1 AS d"), "CREATE VIEW");
     const std::unique_ptr<engine::Transaction> transaction = server.engine->CreateTransaction(1000);
     transaction->Begin();
@@ -173,6 +221,7 @@ TEST(CatalogTest, ViewOfFormatVersion3KeepsSyntaxThatPostgresRejects) {
     EXPECT_EQ(client.Query("SELECT concat_ws(' ', a, b, c, d) FROM v"), "1 t 1 3;0 t 1 4");
     EXPECT_EQ(client.Query("SELECT COALESCE(unnest(ARRAY[a]), 0) FROM old"), "0A000");
     EXPECT_EQ(client.Query(R"(SELECT c ~ '^[\w-.]+$' FROM old)"), "2201B");
+    EXPECT_EQ(client.Query(R"(SELECT c ~ (SELECT '^[\w-.]+$') FROM old)"), "2201B");
   });
 }
 
