@@ -18,6 +18,9 @@ using Json = nlohmann::json;
 constexpr size_t kMaxListedProblemCount = 20;
 // The commands also work while the cluster is down.
 constexpr Duration kHeadTimeout = 2s;
+constexpr char kOtherStoreProblem[] =
+    "a controller archives to another store at this URL. Check that this host and every controller's host have the "
+    "store's mount";
 
 const BackupConfig& GetBackupConfig(const ClusterDirectory& cluster) {
   if (!cluster.GetConfig().backup) {
@@ -56,6 +59,20 @@ bool RequireRecordedHead(const ClusterDirectory& cluster, ClusterClient& client,
   return head.ok();
 }
 
+// Whether etcd names another store than that of `archive`, which has been refreshed, as the one written last.
+bool IsOtherStoreWritten(const ClusterDirectory& cluster, ClusterClient& client, const backup::Archive& archive) {
+  // An archiver records a store only shortly after it has become restorable.
+  if (backup::ListReplayableRanges(archive.GetCatalog()).empty()) return false;
+  for (const TimePoint deadline = GetTime() + kHeadTimeout; GetTime() < deadline; Sleep(kPollPeriod)) {
+    const absl::StatusOr<pb::BackupHead> head = client.GetStore().ReadBackupHead(GetTime() + kHeadTimeout);
+    if (!head.ok() || !backup::IsHeadOfArchive(*head, GetBackupConfig(cluster).location.url, archive.GetStore()) ||
+        archive.MayHaveHead(*head)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 // Returns the catalog without what depends on a missing object, and adds the first such error to `damage`.
 absl::StatusOr<pb::Catalog> ReadIntactCatalog(backup::Archive& archive, absl::Status& damage) {
   const auto refresh_archive = [&] {
@@ -79,7 +96,7 @@ absl::StatusOr<pb::Catalog> ReadIntactCatalog(backup::Archive& archive, absl::St
 absl::Status AddStoreStatus(const ClusterDirectory& cluster, ClusterClient& client, Json& status) {
   HEXAD_ASSIGN_OR_RETURN(backup::ArchiveStore store, FindOwnArchive(cluster, client));
   backup::Archive archive(std::move(store));
-  RequireRecordedHead(cluster, client, archive);
+  const bool has_compared_head = RequireRecordedHead(cluster, client, archive);
   absl::Status damage;
   HEXAD_ASSIGN_OR_RETURN(const pb::Catalog catalog, ReadIntactCatalog(archive, damage));
   const std::vector<backup::RestorableRange> ranges = backup::ListRestorableRanges(catalog);
@@ -99,6 +116,10 @@ absl::Status AddStoreStatus(const ClusterDirectory& cluster, ClusterClient& clie
   uint64_t size_bytes = 0;
   for (const auto& [id, size] : run_sizes) size_bytes += size;
   status["size_bytes"] = size_bytes;
+  if (has_compared_head && damage.ok() && status["problem"].get<std::string>().empty() &&
+      IsOtherStoreWritten(cluster, client, archive)) {
+    status["problem"] = kOtherStoreProblem;
+  }
   return damage;
 }
 
@@ -163,6 +184,9 @@ void VerifyBackup(const ClusterDirectory& cluster, ClusterClient& client) {
   ProgressReporter progress;
   backup::VerificationResult result = GetValueOrThrow(
       backup::VerifyArchive(archive, std::bind_front(&ProgressReporter::Report, &progress)), "read the backup");
+  if (has_compared_head && IsOtherStoreWritten(cluster, client, archive)) {
+    result.problems.emplace(result.problems.begin(), kOtherStoreProblem);
+  }
   if (const size_t problem_count = result.problems.size(); problem_count > 0) {
     result.problems.resize(std::min(problem_count, kMaxListedProblemCount));
     throw CommandError("the backup has {} problem{}:\n  {}", problem_count, problem_count == 1 ? "" : "s",

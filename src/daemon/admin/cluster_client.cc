@@ -108,6 +108,8 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
     std::optional<pb::ClusterStatus> best;
     pb::ClusterStatus::Backup newest_backup;
     std::vector<std::string> names_without_backup;
+    // A standby can be the only controller that knows of them.
+    std::string lost_commits;
     size_t count = 0;
     Event arrival;
   };
@@ -124,6 +126,7 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
       } else if (status.ok() && status->backup().latest_time() >= replies->newest_backup.latest_time()) {
         replies->newest_backup = status->backup();
       }
+      if (status.ok() && !status->lost_commits().empty()) replies->lost_commits = status->lost_commits();
       if (status.ok() && (!replies->best || RankStatus(*status) > RankStatus(*replies->best))) {
         replies->best = *std::move(status);
       }
@@ -134,12 +137,14 @@ std::optional<pb::ClusterStatus> ClusterClient::FetchControllerStatus(bool inclu
   while (replies->count < controllers.size() && !(replies->best && IsAuthoritative(*replies->best))) {
     replies->arrival.Wait();
   }
-  if (names_without_backup == nullptr || !config_.backup || !replies->best) return replies->best;
-  const bool has_backup = replies->best->backup().is_enabled();
-  const TimePoint deadline = has_backup ? GetTime() + kStandbyTimeout : kNoDeadline;
+  if (names_without_backup == nullptr || !replies->best) return replies->best;
+  const bool lacks_backup = config_.backup && !replies->best->backup().is_enabled();
+  const TimePoint deadline = lacks_backup ? kNoDeadline : GetTime() + kStandbyTimeout;
   while (replies->count < controllers.size() && replies->arrival.Wait(deadline)) {
   }
-  if (!has_backup) *replies->best->mutable_backup() = replies->newest_backup;
+  if (replies->best->lost_commits().empty()) replies->best->set_lost_commits(replies->lost_commits);
+  if (!config_.backup) return replies->best;
+  if (lacks_backup) *replies->best->mutable_backup() = replies->newest_backup;
   *names_without_backup = replies->names_without_backup;
   std::ranges::sort(*names_without_backup);
   return replies->best;
