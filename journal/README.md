@@ -142,6 +142,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [The end of a restore undid `hexad user password`](bugs/restore_undoes_user_commands.md)
 - [A rolled-back cluster spliced two histories in its backup](bugs/rolled_back_cluster_splices_backup.md)
 - [A site without the store's mount stopped the other archivers](bugs/site_without_store_stops_all_archivers.md)
+- [Nothing reported that the backup went to another store](bugs/backup_in_other_store_is_not_reported.md)
 - [The status page hid problems of the backup](bugs/status_page_hides_backup_problems.md)
 - [The backup's stores broke thirteen rules of S3, NFS and POSIX](bugs/store_breaks_vendor_rules.md)
 
@@ -161,6 +162,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [A busy thread's full link ends after 30 s](bugs/full_link_of_busy_thread_ends_after_30_s.md)
 - [A client that was killed during a blocked COPY kept its locks](bugs/killed_copy_client_keeps_locks.md)
 - [lib/pq repeated a statement whose outcome was unknown](bugs/lib_pq_repeats_committed_statement.md)
+- [Through the proxy, lib/pq repeated a statement after the loss of its server](bugs/lib_pq_repeats_statement_after_server_loss.md)
 - [A storm of logins with retries admits no client](bugs/login_storm_with_retries_admits_no_client.md)
 - [A query of over 64 MiB ended the connection](bugs/long_query_ends_connection.md)
 - [256 session threads aborted the writer](bugs/many_session_threads_abort_the_writer.md)
@@ -356,6 +358,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [COPY stored zero for a number in an interval column with fields](bugs/copy_ignores_interval_fields.md)
 - [COPY changed or dropped three unusual rows](bugs/copy_round_trip_changes_rows.md)
 - [COPY stored the byte order mark of a Windows file](bugs/copy_stores_byte_order_mark.md)
+- [A restore removed U+FEFF from an enum value](bugs/restore_drops_u_feff_of_enum.md)
 - [A string with an unsupported setting or a system column after COMMIT ran its first part](bugs/current_setting_after_commit_runs_half.md)
 - [Fetching from a portal over a long IN list took quadratic time](bugs/cursor_over_in_list_takes_quadratic_time.md)
 - [A deferred foreign key failed for a row version that no longer existed](bugs/deferred_check_of_replaced_row_fails.md)
@@ -465,6 +468,8 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An unsupported statement after COMMIT left half of a query string committed](bugs/unsupported_command_after_commit_runs_half.md)
 - [A 0A000 for a stored value follows an earlier COMMIT](bugs/unsupported_value_after_commit_runs_half.md)
 - [A write with IN (SELECT ...) stored its whole table](bugs/update_with_in_subquery_hashes_whole_table.md)
+- [After the upgrade, a view with a computed pattern failed](bugs/upgrade_breaks_view_with_computed_regex.md)
+- [After the upgrade, an index on a cast from text to time was stale](bugs/upgrade_changes_time_cast_in_index.md)
 - [After the upgrade, an index on a regular expression missed rows](bugs/upgrade_leaves_regex_index_stale.md)
 - [After the upgrade, an index on AT TIME ZONE could be stale](bugs/upgrade_leaves_time_zone_index_stale.md)
 - [After the upgrade, stored checks and views with a common pattern failed](bugs/upgrade_rejects_stored_regex.md)
@@ -567,6 +572,7 @@ fix and test. An entry describes the code of its time; [docs/](../docs) describe
 - [An etcd election restarted the writer's timeout](bugs/etcd_election_restarts_writer_timeout.md)
 - [With log nodes, a failover under load made every copy gossip](bugs/failover_causes_gossip_storm.md)
 - [A controller or server that returned did not report lost commits](bugs/returning_process_hides_lost_commits.md)
+- [`hexad status` omitted a loss that only a standby controller knew of](bugs/standby_controller_loss_is_not_in_status.md)
 - [A site's return starved the writer with TLS handshakes](bugs/site_return_starves_writer.md)
 - [A paced copy held the durable point until writes stopped](bugs/paced_copy_holds_durable_point.md)
 - [Writes are refused for 0.1 s when a node stalls for over 15 s in a site outage](bugs/replacement_in_outage_refuses_writes.md)

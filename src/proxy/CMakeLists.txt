@@ -3,6 +3,7 @@ hexad_add_library(proxy
     client_startup.cc
     link_pool.cc
     proxy.cc
+    reply_tracker.cc
     router.cc
     server_directory.cc
     session_loop.cc

@@ -32,6 +32,7 @@ void SessionLoop::StartSession(Stream& client, SessionStream& server, std::strin
   Session& session = sessions_.emplace_front(client, server);
   session.position = sessions_.begin();
   session.handle_end = std::move(handle_end);
+  session.reply_tracker = ReplyTracker::CreateForClient(startup_packet);
   server.SpawnReader([this, &session] { ForwardReplies(session); });
   Spawn([this, &session, startup_packet] {
     SendToServer(session, startup_packet);
@@ -94,6 +95,7 @@ void SessionLoop::ForwardRequests(Session& session) {
     if (!read_bytes.ok()) return EndDirection(session);
     session.has_progressed = true;
     if (!session.request_time) session.request_time = GetTime();
+    if (session.reply_tracker) session.reply_tracker->RecordRequest();
     data = {buffer.data(), *read_bytes};
     SendToServer(session, data);
   }
@@ -103,8 +105,13 @@ void SessionLoop::ForwardRequests(Session& session) {
 void SessionLoop::ForwardReplies(Session& session) {
   std::array<char, kBufferBytes> buffer;
   const absl::StatusOr<size_t> read_bytes = session.server.Read(buffer, kNoDeadline);
-  if (!read_bytes.ok()) return EndDirection(session);
+  if (!read_bytes.ok()) {
+    const std::string reply = session.reply_tracker ? session.reply_tracker->FormatFinalReply() : "";
+    if (!reply.empty()) session.client.Write(reply, GetTime() + options_.close_timeout).IgnoreError();
+    return EndDirection(session);
+  }
   const std::string_view data(buffer.data(), *read_bytes);
+  if (session.reply_tracker) session.reply_tracker->ScanReplies(data);
   if (session.request_time) reply_latencies_.RecordLatency(GetTime() - *std::exchange(session.request_time, {}));
   ScanLoginReplies(session, data);
   if (!session.client.Write(data, kNoDeadline).ok()) return EndDirection(session);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "proxy/proxy_options.h"
+#include "proxy/reply_tracker.h"
 #include "rpc/session_link.h"
 #include "runtime/event_loop.h"
 #include "runtime/latency_histogram.h"
@@ -61,6 +62,8 @@ class SessionLoop {
     // The incomplete last reply of the login. Null once no BackendKeyData can follow.
     std::unique_ptr<std::string> login_replies = std::make_unique<std::string>();
     std::optional<CancelKey> cancel_key;
+    // Null unless the client is lib/pq.
+    std::unique_ptr<ReplyTracker> reply_tracker;
     // Set by the first check that finds the server's end closed.
     TimePoint close_deadline = kNoDeadline;
     Task handle_end;

@@ -119,7 +119,9 @@ class CopyFromPlan final : public WritePlan {
   }
 
   [[nodiscard]] bool HasLeadingStringColumn() const {
-    return !columns_.empty() && GetCategory(table->columns[columns_[0]].type.id) == TypeCategory::kString;
+    if (columns_.empty()) return false;
+    const TypeId type = table->columns[columns_[0]].type.id;
+    return GetCategory(type) == TypeCategory::kString || IsEnum(type);
   }
 
   // U+FEFF at the start of the first row is an editor's byte order mark, or part of a string. A dump has the text
