@@ -10,6 +10,75 @@
 namespace hexad::engine {
 namespace {
 
+// After this many rounds of reads, deferred statements keep their locks even if a leaf is missing. In a tiny cache, the
+// pages of one round may displace each other.
+constexpr size_t kMaxReloadRoundCount = 4;
+
+struct MissingLeaf {
+  // The leaf, or its first ancestor that is not cached.
+  PageId page_id;
+  std::string_view key;
+  bool needs_only_cell = false;
+};
+using MissingLeaves = absl::InlinedVector<MissingLeaf, 8>;
+
+// True if `frame` is a partial leaf that `write` would split, which needs the whole page.
+bool NeedsWholeLeaf(BufferPool& pool, LoopIndex loop, Frame& frame, PageId page_id, std::string_view key,
+                    const WriteSet::Write* write) {
+  if (!frame.is_partial || write == nullptr || write->is_erase || !FitsInLeaf(key, write->value)) return false;
+  const SharedLatch leaf = pool.TryLatchShared(frame, page_id, loop);
+  const std::optional<CellPosition> position = leaf ? FindPartialKey(leaf.GetPage(), key) : std::nullopt;
+  if (!position) return false;
+  const Page& page = leaf.GetPage();
+  const size_t free_bytes = kSlottedCapacityBytes - GetUsedBytes(page);
+  return position->is_match
+             ? write->value.size() > free_bytes + ParseLeafCell(GetCell(page, position->index)).value.size()
+             : GetStoredLeafBytes(key, write->value) > free_bytes;
+}
+
+// What the commit of `write_set` would have to read. Empty if the loop has not read from the volume recently. Never
+// suspends.
+MissingLeaves ListMissingLeaves(Components& engine, LoopIndex loop, WriteSet& write_set) {
+  MissingLeaves leaves;
+  if (!engine.miss_history.HasRecentMiss(loop)) return leaves;
+  for (const WriteSet::Row& row : write_set.GetRows()) {
+    Frame* frame = row.hint.frame;
+    PageId page_id = frame != nullptr ? frame->GetPageId() : kReservedPage;
+    if (!row.hint.IsValid()) {
+      const PageId root = engine.directory.FindCachedRoot(loop, row.tree);
+      if (root == kReservedPage) continue;
+      const NodeSearch search = SearchNode(engine.pool, loop, root, row.key, 0);
+      if (search.outcome == NodeSearch::Outcome::kMissing) {
+        const bool is_partial = search.frame != nullptr && search.frame->is_partial;
+        leaves.push_back({search.page_id, row.key, search.is_leaf_missing || is_partial});
+      }
+      if (search.outcome != NodeSearch::Outcome::kFound) continue;
+      frame = search.frame;
+      page_id = search.page_id;
+    }
+    if (page_id != kReservedPage &&
+        NeedsWholeLeaf(engine.pool, loop, *frame, page_id, row.key, write_set.FindWrite(row))) {
+      leaves.push_back({page_id, row.key, /*needs_only_cell=*/false});
+    }
+  }
+  return leaves;
+}
+
+// Suspends for one round of reads. Whoever needs a page whose read has failed repeats it, and reports the error.
+void LoadLeaves(BufferPool& pool, const CallContext& context, const MissingLeaves& leaves) {
+  RecordProbe("engine.leaves_loaded_before_locks");
+  const auto cell_count = static_cast<size_t>(std::ranges::count_if(leaves, &MissingLeaf::needs_only_cell));
+  std::optional<LoadThrottle::Reservation> reservation;
+  pool.ReserveLoads({leaves.size() - cell_count, cell_count}, context, reservation, LoadThrottle::Priority::kCommit);
+  KeyPrefetcher::PageList page_ids;
+  for (const MissingLeaf& leaf : leaves) {
+    leaf.needs_only_cell ? pool.PrefetchLeaf(leaf.page_id, {leaf.key, /*may_insert=*/true}, context.loop)
+                         : pool.PrefetchPage(leaf.page_id, context.loop);
+    page_ids.push_back(leaf.page_id);
+  }
+  pool.WaitForLoads(page_ids, context);
+}
+
 bool Covers(std::span<const TreeLock> held_locks, TreeLock lock) {
   return std::ranges::any_of(held_locks,
                              [lock](TreeLock held) { return held.tree == lock.tree && held.mode >= lock.mode; });
@@ -166,6 +235,7 @@ void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> ru
   deferred_.EndStatement();
   // The announced keys have served the deferred statements.
   prefetcher_.TakeLockHashes();
+  const auto list_missing_leaves = [this] { return ListMissingLeaves(engine_, context_.loop, write_set_); };
   // After a wait, most of what there is to repeat, and most cache misses, can still precede the locks.
   const auto prepare_to_commit = [&] {
     prefetcher_.PrefetchLeaves();
@@ -174,18 +244,27 @@ void SessionTransaction::AcquireDeferredLocks(absl::FunctionRef<void(size_t)> ru
       engine_.row_locks.PrefetchLock(row.hash);
       if (const WriteSet::Write* const write = write_set_.FindWrite(row)) PrefetchCell(write->value.begin());
     }
-    RefreshDeferredReads(run_statement);
+    // A read here would delay the lock's other waiters, which depend on this wake-up.
+    if (list_missing_leaves().empty()) RefreshDeferredReads(run_statement);
   };
-  reservation_.WaitUntilFree(deferred_.ListPresentRowHashes(), {context_.deadline}, prepare_to_commit);
-
-  deferred_.StopDeferring();
   // Later statements' tree locks are already held, so a cycle through this wait may be no deadlock in statement order.
   const LockWaitLimits limits = GetSpeculativeWaitLimits();
-  for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
-    WriteSet::Row& row = deferred_.GetRow(lock);
-    AcquireRowLock(row, limits);
-    RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
+  for (size_t round = 0;; ++round) {
+    reservation_.WaitUntilFree(deferred_.ListPresentRowHashes(), {context_.deadline}, prepare_to_commit);
+    const Savepoint unlocked_position = GetPosition();
+    for (const DeferredLocks::Lock& lock : deferred_.GetLocks()) {
+      WriteSet::Row& row = deferred_.GetRow(lock);
+      AcquireRowLock(row, limits);
+      RecordObservation(engine_.row_locks.GetRecordedCommit(row.hash));
+    }
+    if (round == kMaxReloadRoundCount) break;
+    const MissingLeaves missing_leaves = list_missing_leaves();
+    if (missing_leaves.empty()) break;
+    // Leaves can be evicted during any wait. If they were read under the locks, the waiters would lose theirs too.
+    RollbackToPosition(unlocked_position);
+    LoadLeaves(engine_.pool, context_, missing_leaves);
   }
+  deferred_.StopDeferring();
   RefreshDeferredReads(run_statement);
 }
 

@@ -9,6 +9,7 @@
 #include "absl/strings/str_split.h"
 #include "runtime/fiber.h"
 #include "runtime/synchronization.h"
+#include "simulation/known_issue.h"
 #include "simulation/simulator.h"
 #include "unit/server/test_client.h"
 #include "unit/sql/sql_fixture.h"
@@ -390,6 +391,87 @@ TEST(ReadRoundsTest, StalledPipelinesDoNotStopTheLookaheadOfOthers) {
         MeasurePipeline(database, "UPDATE accounts SET balance = 0 WHERE id = $1", 30, 10010, 10000);
     EXPECT_EQ(CountOccurrences(result.reply, "UPDATE 1"), 30);
     EXPECT_EQ(result.round_count, 1);
+  });
+}
+
+// Returns a pipeline that updates accounts 0, 100010 and 200010, and then runs `insertion`.
+std::string PrepareTransfer(TestClient& client, const std::string& insertion) {
+  client.Exchange(EncodeParse("add", "UPDATE accounts SET balance = balance + 1 WHERE id = $1") +
+                  EncodeParse("insert", insertion) + EncodeSync());
+  std::string request;
+  for (const char* id : {"0", "100010", "200010"}) request += EncodeBind("", "add", {id}) + EncodeExecute();
+  return request + EncodeBind("", "insert") + EncodeExecute() + EncodeSync();
+}
+
+// Commits the transaction of `holder`, which has set account 0 to 100. Returns true if that account is not locked
+// during the reads of the transfer that `client` has sent.
+bool CheckTransferReadsWithoutLocks(Database& database, TestClient& holder, TestClient& client) {
+  Event finished;
+  bool is_unlocked = false;
+  Spawn([&] {
+    EXPECT_EQ(holder.RunQuery("COMMIT"), "C:COMMIT Z:I");
+    Sleep(kReadDuration / 2);
+    is_unlocked = holder.RunQuery("SELECT id FROM accounts WHERE id = 0 FOR UPDATE NOWAIT").ends_with("SELECT 1 Z:I");
+    EXPECT_EQ(holder.RunQuery("UPDATE accounts SET balance = 2 * balance WHERE id = 0"), "C:UPDATE 1 Z:I");
+    finished.Notify();
+  });
+  const Database::Result result = database.MeasureRequest(client, "");
+  finished.Wait();
+  EXPECT_EQ(result.reply, "2 C:UPDATE 1 2 C:UPDATE 1 2 C:UPDATE 1 2 C:INSERT 0 1 Z:I ");
+  EXPECT_TRUE(result.round_count == 1 || !is_unlocked) << result.reads;
+  EXPECT_THAT(client.RunQuery("SELECT balance FROM accounts WHERE id = 0"),
+              HasSubstr(is_unlocked ? "D:201 " : "D:202 "));
+  return is_unlocked;
+}
+
+// Two leaves of a transfer are evicted after it has waited `wait_duration` for a row lock.
+bool CheckEvictedLeavesAreReadWithoutLocks(Duration wait_duration) {
+  bool is_unlocked = false;
+  RunWithDatabase(Role::kWriter, [&](Database& database) {
+    database.EvictLeaves();
+    const std::unique_ptr<TestClient> holder = database.Connect();
+    const std::unique_ptr<TestClient> client = database.Connect();
+    holder->RunQuery("BEGIN; UPDATE accounts SET balance = 100 WHERE id = 0");
+    client->Send(PrepareTransfer(*client, "INSERT INTO accounts VALUES (300011, 300011, 300011, 2500)"));
+    ASSERT_EQ(client->ReadReply(wait_duration), "");
+    // The partial frame of a committed row is evicted when the next one is allocated.
+    ASSERT_EQ(database.Connect()->RunQuery("UPDATE accounts SET balance = id / 5 WHERE id IN (100010, 200010)"),
+              "C:UPDATE 2 Z:I");
+    ASSERT_THAT(holder->RunQuery("SELECT id FROM accounts WHERE id = 350010"), HasSubstr("SELECT 1"));
+    is_unlocked = CheckTransferReadsWithoutLocks(database, *holder, *client);
+    EXPECT_THAT(client->RunQuery("SELECT balance FROM accounts WHERE id IN (100010, 200010) ORDER BY id"),
+                HasSubstr("D:20003 D:40003 "));
+  });
+  return is_unlocked;
+}
+
+TEST(ReadRoundsTest, LeavesEvictedDuringLockWaitAreReadWithoutRowLocks) {
+  EXPECT_TRUE(CheckEvictedLeavesAreReadWithoutLocks(10ms));
+}
+
+// After the deadlock timeout, the deferred statements are undone and run with ordinary locking.
+TEST(KnownIssueTest, DISABLED_LongLockWaitReadsLeavesUnderRowLocks) {
+  simulation::ExpectNoViolations([](uint64_t seed_count, bool is_long_wait) {
+    return CheckEvictedLeavesAreReadWithoutLocks(is_long_wait ? 2000ms : 10ms) ? 0 : seed_count;
+  });
+}
+
+TEST(ReadRoundsTest, PartialLeafThatSplitsIsReadWithoutRowLocks) {
+  RunWithDatabase(Role::kWriter, [](Database& database) {
+    database.EvictLeaves();
+    const std::unique_ptr<TestClient> holder = database.Connect();
+    const std::unique_ptr<TestClient> client = database.Connect();
+    const auto format_insertion = [](int id) {
+      return fmt::format("INSERT INTO filler VALUES ({}, '{}')", id, std::string(3000, 'x'));
+    };
+    // This split caches the allocation bitmap.
+    database.Write(format_insertion(kFillerRowCount));
+    // Unlike an insertion, this reads only the key's position, although the leaf is full.
+    ASSERT_THAT(client->RunQuery("SELECT id FROM filler WHERE id = -1"), HasSubstr("SELECT 0"));
+    holder->RunQuery("BEGIN; UPDATE accounts SET balance = 100 WHERE id = 0");
+    client->Send(PrepareTransfer(*client, format_insertion(-1)));
+    ASSERT_EQ(client->ReadReply(10ms), "");
+    EXPECT_TRUE(CheckTransferReadsWithoutLocks(database, *holder, *client));
   });
 }
 
