@@ -54,6 +54,34 @@ Rejected without building:
 
 Five commits of 300 rows a second among 512 connections changed none of the counts. No run had a refusal. The cached ledger was not timed: it gains one predictable branch in `GetCell` and in each redo operation.
 
+## Reads under row locks
+
+Zipf keys on the large ledger formed a convoy. An experimental build counted each wait for a read by the transaction's phase. For each commit, on 2,048 connections with 12 MiB:
+
+| Where the read was | Before | After |
+|---|---|---|
+| A woken lock waiter read its evicted cells, while the other waiters depended on its wake-up | 0.022 | 0 |
+| The same with the locks held | 0.0027 | 0 to 0.0002 |
+| The commit split a partial leaf, or needed another page for a split | 0.0095 | 0 |
+| The commit located an evicted leaf | 0.0001 | 0 |
+| Further rounds without locks | 0 | 0.017 to 0.032 |
+
+The guess had been eviction alone. But most reads with the locks held were for splits, which happen without any lock wait. A node returns the whole leaf only if the read is for an insertion and that one may not fit.
+
+With its deferred locks held, a transaction now lists what its commit would read: evicted leaves, and partial leaves that a write would overflow. If there are any, it releases the locks, reads them in one round, and locks again,
+at most four times. A woken waiter no longer reads. A loop that has not read recently skips the check, so the cached ledger, which was not timed, gains only that test.
+
+**One run each, of 4 s, on a shared machine with a load average of 100 to 480.** The slow reads are a sleep of 30 ms after each wait for a read.
+
+| Zipf keys, 6,000,000 accounts | Before: row changes/s; p99 | After |
+|---|---|---|
+| Slow reads, 48 MiB, 2,048 connections | 3,800 to 6,200 in each second; 5.2 s and rising | 71,000; 0.66 s |
+| Slow reads, 12 MiB, 2,048 connections, from a cold start | No result | **200 to 1,200; 5.9 s and rising** |
+| Loopback reads, 12 MiB, 2,048 connections | 89,000; 0.68 s | 80,000 and 98,000; 0.91 and 0.64 s |
+| The same on 1,024, with the load average at its highest | 59,000; 0.43 s | 31,000; 0.81 s, beside a build. Later 98,000; 0.30 s, verified |
+
+The runs with loopback reads show no gain: with the writer at a higher scheduling priority, neither build formed a convoy. **Checking only for evicted leaves failed:** at normal priority it gave 13,000/s against 14,000, and 0.009 reads for splits remained.
+
 ## What failed
 
 - **Reading only the cell for a key that was not announced,** unless the history of misses has its leaf. That would save interactive transactions a whole leaf for each shared one. But under load the history lasts 3 ms (calculated), which is less than a read,
@@ -63,8 +91,9 @@ Five commits of 300 rows a second among 512 connections changed none of the coun
 ## What remains
 
 - A transaction that waits for a leaf waits for all of that leaf's reads in progress, also those of other keys. They began earlier.
-- **Zipf keys on a large ledger still form a convoy** at 1,024 connections. Probably a transaction that found its key in another's frame loses that while it waits for locks, and reads it again while holding them: 0.4 further rounds. Only a
-  transaction that reads the cell counts as awaiting its change. Counting the others, or repeating the descents between the wait and the locks, was not tried.
+- **A convoy can still sustain itself once lock waits exceed a second** (KnownIssue.LongLockWaitReadsLeavesUnderRowLocks). The deferred statements are then undone, and ordinary locking reads evicted leaves under its locks: 5.7 reads for each commit in the
+  collapsed run above. In its first 6,600 commits, 70 transactions had used up their four rounds, and splits had made 57 reads. More rounds, and undoing the statements only for a real cycle of waits, were not tried.
+- A split still reads an uncached allocation bitmap under row locks. So does any miss of a transaction whose locks are not deferred.
 - **Wide cells that await durability** are limited by their number, not their bytes. With 3 kB rows, 16 MiB of cache and no write quorum, the writer grew by 45 MiB, so `wide_cells_exceed_compact_frame_limit` still fails.
   The worst case is now six times the cache, and was four (calculated). Falling back to whole pages would bound it, but give 53200 sooner.
 - An inner node is read whole. Once they exceed the cache, each miss of one costs 8 KiB and a round.

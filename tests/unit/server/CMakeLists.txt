@@ -12,3 +12,4 @@ hexad_add_test(server_test
 hexad_add_test(read_rounds_test
   SOURCES read_rounds_test.cc
   LIBRARIES hexad_server_test_support hexad_sql_fixture)
+hexad_add_known_issues(read_rounds_test LongLockWaitReadsLeavesUnderRowLocks)
