@@ -141,10 +141,9 @@ class LedgerRunner:
             dsn_arguments.append("--socket")
         options = " options=-chexad.defer_locks=on" if variant.scenario.defers_locks else ""
         self.command.append("--dsn=" + run_program(program, "dsn", directory, *dsn_arguments).strip() + options)
-        if self.group.index > 0:
-            return
-        commands = ("server", "storage", "proxy") if variant.route != DIRECT else ("server", "storage")
-        self.processes = [process for process in processes if process.command in commands]
+        if self.group.index == 0:
+            commands = ("server", "storage", "proxy") if variant.route != DIRECT else ("server", "storage")
+            self.processes = [process for process in processes if process.command in commands]
         if self.options.has_replica_reads:
             self.run_arguments += [
                 "--read-dsn=" + run_program(program, "dsn", directory, "--server", process.name).strip()

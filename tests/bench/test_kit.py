@@ -89,12 +89,14 @@ def test_bundle_measures_all_systems_and_restarts_on_its_data(readable_directory
         with subprocess.Popen([directory / "bundle/run", "sample", f"{subnet}.1", sample_file]) as sampler:
             try:
                 results = measure_on_both_clients("--route=proxy", "--connections=4", "--connections=floor:proxy=2,6",
-                                                  "--floor-interval-us=500", "--floor-nodes=6", scenario="cached")
+                                                  "--floor-interval-us=500", "--floor-nodes=6", "--replica-reads",
+                                                  scenario="cached")
             finally:
                 sampler.kill()
         assert list(results) == ["hexad, proxy", "floor, proxy, 2 connections", "floor, proxy, 6 connections"]
         proxy_run = results["hexad, proxy"]
         assert [run["verified"] for run in proxy_run["hosts"]] == [True, True] and "proxy_cpu_us" in proxy_run
+        assert all(run["reads"]["acknowledged"] > 0 for run in proxy_run["hosts"])
         assert proxy_run["acknowledged"] == sum(run["acknowledged"] for run in proxy_run["hosts"])
         assert "hexad_commits_total" in json.loads(sample_file.read_text().split("\n")[0])["metrics"]["server"]
 
