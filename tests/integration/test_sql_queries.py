@@ -61,7 +61,7 @@ def test_listed_statements_match_postgres(pair, name):
     "SELECT count(*) FROM generate_series(1, 1000000000000)",
     "SELECT count(*) FROM generate_series(1, 200000) a, generate_series(1, 200000) b WHERE a + b < 0",
     "SELECT 1 FROM generate_series(1, 200000) a WHERE a < ANY (SELECT -b FROM generate_series(1, 200000) b)",
-    "SELECT max(s) FROM (SELECT sum(n) OVER (ROWS 200000 PRECEDING) AS s FROM generate_series(1, 900000) n) w",
+    "SELECT max(s) FROM (SELECT sum(n::float8) OVER (ROWS 200000 PRECEDING) s FROM generate_series(1, 900000) n) w",
     "SELECT count(*) FROM generate_series(1, 200000) a JOIN generate_series(1, 200000) b ON a % 2 = b % 2",
     "SELECT repeat('a', 1000000) ILIKE ANY (ARRAY(SELECT '%b' || n FROM generate_series(1, 100000) n))",
     "SELECT repeat('a', 1000) ~ ANY (ARRAY(SELECT '(a{255}){99}b' || n FROM generate_series(1, 50000) n))",
