@@ -162,7 +162,7 @@ class LedgerRunner:
     def create_run_command(self) -> list[str]:
         duration_s = self.options.duration_s
         command = [*self.command, *self.run_arguments, "--skip-load", f"--duration={duration_s}",
-                   f"--warmup={max(2, duration_s // 5)}"]
+                   f"--warmup={min(10, max(2, duration_s // 5))}"]
         if self.options.live_entry_count:
             command.append(f"--live-entries={self.options.live_entry_count}")
         if self.options.rate:

@@ -37,5 +37,5 @@ The manual then named 6 Mbit/s as enough, which it is not on busy cores. With `R
 writer deposed in 1 of 6 commits, and in none of 9 at 7 to 10 Mbit/s. A repetition at 6 Mbit/s had 1 of 9 commits refused with 57P03.
 
 `KnownIssue.LargeCommitOnSlowLinksDeposesWriter` shows the deposition in the simulator. With 500 KiB/s for each site of two nodes, it occurs with 2 of
-8 seeds, and with the test's 300 KiB/s with 16 of 16. No batch completes for 6 s, while the nodes also fetch chunks from their peers over the same
+8 seeds, and with 300 KiB/s with 16 of 16. No batch completes for 6 s, while the nodes also fetch chunks from their peers over the same
 links. No fix was tried: a longer limit would delay the failover of a writer that is really stalled.
