@@ -62,5 +62,6 @@ A verified run at 8,000 row changes/s with a site paused and two nodes stalled i
 At 600 nodes, 88321041 with these and the other changes of that day did 335,000 row changes/s with 14% of the writer's time stolen, and 181,000 with more.
 The writer's machine is the limit. For each row change its sessions took 7.8 µs, the read loops 1.2, the thread that builds batches 1.1, and the tunnel 3.8. A node still pays a wake-up for each request, and a batch reaches 200 nodes whatever the rate.
 
-At a load average near 290, the promise check under ThreadSanitizer once counted 1.26 requests for each read, against its limit of 1.25, and 46 page reads during updates of cached pages. The earlier hedges may have caused the first.
-The second is unexplained. Two runs of that seed on a less busy machine passed, with 1.09 and 1.12.
+At a load average near 300, the promise check under ThreadSanitizer counted 1.26 and then 1.31 requests for each read, against its limit of 1.25. On a less busy machine it had 1.09 and 1.12. By reading, the cause is the hedge after 120 ms,
+which had no budget, and so doubled the reads of every long pause. It now has one of 8% of the reads. The runs at 600 nodes precede that; without faults they repeated under 3%.
+The first of those checks also saw 46 page reads during updates of cached pages, which is unexplained.

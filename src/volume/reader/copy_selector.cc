@@ -32,6 +32,10 @@ constexpr int kStalledNodeFactor = 32;
 // The same in a cluster with relays, where one stall can exhaust the budget.
 constexpr Duration kStalledRelayDelay = 120ms;
 constexpr int kStalledRelayFactor = 8;
+// That shorter delay applies only while all hedges and probes are under this share of the reads. Otherwise pauses of a
+// busy machine would send many reads to two copies.
+constexpr double kEarlyHedgeBudgetPerRead = 0.08;
+constexpr double kMaxEarlyHedgeBudget = 4 * kMaxHedgeBudget;
 // A read keeps to the page's usual copy unless another is expected to be this many times as quick.
 constexpr int kAffinityCostFactor = 2;
 // A node is slow if its expected delay exceeds this multiple of the median node's by the margin.
@@ -139,6 +143,8 @@ void CopySelector::StartRequest(const Node& node, size_t read_count, TimePoint n
   if (NodeLoad& load = GetLoad(node); load.outstanding_count++ == 0) load.progress_time = now;
   ++outstanding_count_;
   hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
+  early_hedge_budget_ =
+      std::min(early_hedge_budget_ + kEarlyHedgeBudgetPerRead * static_cast<double>(read_count), kMaxEarlyHedgeBudget);
 }
 
 void CopySelector::MarkOverdue(const Node& node) { ++GetLoad(node).overdue_count; }
@@ -149,8 +155,9 @@ Duration CopySelector::GetHedgeDelay(int earlier_request_count) const {
 
 // The late replies of one stalled node raise `hedge_delay_`, and only a general slowdown raises the median.
 Duration CopySelector::GetMaxHedgeDelay(bool has_relays) const {
-  return std::min(GetHedgeDelay(2), has_relays ? std::max(kStalledRelayDelay, kStalledRelayFactor * median_latency_)
-                                               : std::max(kStalledNodeDelay, kStalledNodeFactor * median_latency_));
+  const bool is_early = has_relays && early_hedge_budget_ > 0;
+  return std::min(GetHedgeDelay(2), is_early ? std::max(kStalledRelayDelay, kStalledRelayFactor * median_latency_)
+                                             : std::max(kStalledNodeDelay, kStalledNodeFactor * median_latency_));
 }
 
 bool CopySelector::MayHedge(const Node& node) {
@@ -159,6 +166,7 @@ bool CopySelector::MayHedge(const Node& node) {
 
 void CopySelector::RecordHedge(size_t read_count) {
   hedge_budget_ = std::max(hedge_budget_ - static_cast<double>(read_count), kMinHedgeBudget);
+  early_hedge_budget_ = std::max(early_hedge_budget_ - static_cast<double>(read_count), kMinHedgeBudget);
 }
 
 void CopySelector::FinishRequest(const Node& node, bool is_overdue, const absl::Status& status, Duration latency,

@@ -92,6 +92,8 @@ class CopySelector {
   Duration relayed_hedge_delay_ = kInitialHedgeDelay;
   // In reads, however they are batched: each read adds a fraction, and each hedged read and each probe takes one.
   double hedge_budget_ = 16;
+  // The same with a larger fraction, for the shorter GetMaxHedgeDelay of a cluster with relays.
+  double early_hedge_budget_ = 0;
 };
 
 }  // namespace hexad::volume
