@@ -12,6 +12,12 @@ import time
 
 from harness import Cluster, CommitClient, print_log, require_condition, run_case
 
+MAX_SETUP_ATTEMPT_COUNT = 4
+
+
+class EarlyDetection(Exception):
+    """The first start detected a rollback, so the second start, which this case checks, was not reached."""
+
 
 def signal_controller(cluster: Cluster, number: int) -> None:
     with open(f"{cluster.directory}/controller-c/pid") as file:
@@ -43,7 +49,7 @@ def reboot_nodes(cluster: Cluster, nodes: list[str], restores_snapshot: bool) ->
     time.sleep(1)
 
 
-def find_fault(is_control: bool) -> str | None:
+def run_scenario(is_control: bool) -> str | None:
     with Cluster(nodes_per_site=2, replica_count=0, uses_namespaces=True) as cluster:
         restored_nodes, lagging_nodes = ["storage-a1", "storage-a2"], ["storage-c1", "storage-c2"]
         client = CommitClient(cluster)
@@ -66,7 +72,10 @@ def find_fault(is_control: bool) -> str | None:
         change_drop_rules(cluster, "add", addresses)
         cluster.run_local("kill", "server", "storage")
         reboot_nodes(cluster, restored_nodes, restores_snapshot=True)
-        require_condition("two undetected rollbacks", lambda: not cluster.search_logs("storage", "is damaged"), 0)
+        if cluster.search_logs("storage", "is damaged"):
+            change_drop_rules(cluster, "del", addresses)
+            signal_controller(cluster, signal.SIGCONT)
+            raise EarlyDetection
         cluster.run_local("kill", "--power-loss", *restored_nodes)
         cluster.run_local("start", *lagging_nodes)  # A controller updates etcd only if it sees two sites.
         time.sleep(1)
@@ -81,6 +90,17 @@ def find_fault(is_control: bool) -> str | None:
         cluster.run_local("start", "storage-b2")
         require_condition("commits", lambda: client.wait_for_commits(5), 30)
         return client.check_acknowledged_rows()
+
+
+def find_fault(is_control: bool) -> str | None:
+    """Pausing the controller between its poll and its save is a race. Only that set-up is repeated, never a verdict."""
+    for _ in range(MAX_SETUP_ATTEMPT_COUNT):
+        try:
+            return run_scenario(is_control)
+        except EarlyDetection:
+            print_log("a rollback was detected at the first start; repeating the set-up")
+    require_condition("two undetected rollbacks", lambda: False, 0)
+    return None
 
 
 run_case(find_fault)
